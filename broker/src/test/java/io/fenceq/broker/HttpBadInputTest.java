@@ -94,6 +94,8 @@ class HttpBadInputTest {
                 arguments("POST", TASKS + "?delay=1", "{'taskKey':'a','payload':''}", "delay"),
                 arguments("GET", TASKS + "?state=READY", "", "deadLettered"),
                 arguments("PATCH", "/v1/queues/q", "{'maxDispatchPerSecond':1e999}", "finite"),
+                arguments("PATCH", "/v1/queues/q", "{'priority':101}", "priority"),
+                arguments("PATCH", "/v1/queues/q", "{'priority':-1}", "priority"),
                 arguments("GET", TASKS + "/%FF", "", "UTF-8"),
                 arguments("GET", TASKS + "/a?orderingKey=a&orderingKey=b", "", "orderingKey"),
                 arguments("PUT", "/v1/queues/new", "{}", "orderingGroup"),

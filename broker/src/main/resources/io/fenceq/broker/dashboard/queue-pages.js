@@ -211,6 +211,7 @@ function createSettings(queue, sharedLimit) {
     "Retry backoff": `${formatDuration(queue.retryInitialMillis)} to ${formatDuration(queue.retryMaxMillis)}`,
     "Final failure": queue.deadLetter ? "dead-letters the task" : "blocks the key",
     "Task key retention": queue.taskKeyRetentionMillis < 0 ? "forever" : formatDuration(queue.taskKeyRetentionMillis),
+    Priority: String(queue.priority),
     "Rate limit": queue.maxDispatchPerSecond ? `${queue.maxDispatchPerSecond} per second` : "no limit",
     "Shared rate limit": queue.rateLimit + (sharedLimit ? `, ${sharedLimit.maxDispatchPerSecond} per second` : ""),
     Labels: Object.keys(queue.labels).length > 0 && createUserText(formatEntries(queue.labels)),

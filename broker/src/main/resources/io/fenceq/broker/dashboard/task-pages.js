@@ -198,6 +198,7 @@ export async function renderTask(parameters) {
     Step: task.step,
     Partition: String(task.partition),
     "Fairness key": task.fairnessKey && createUserText(task.fairnessKey),
+    "Inherited priority": task.inheritedPriority && String(task.inheritedPriority),
     Attempts: String(task.attempt),
     Failures: String(task.failureCount),
     Enqueued: task.enqueuedAt && formatTime(task.enqueuedAt),

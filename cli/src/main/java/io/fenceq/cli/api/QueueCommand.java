@@ -114,6 +114,10 @@ public final class QueueCommand {
         @Nullable
         Double maxDispatchPerSecond;
 
+        @Option(names = "--priority", paramLabel = "N", description = "0 to 100; a worker of several queues serves the higher one first.")
+        @Nullable
+        Integer priority;
+
         @Option(
                 names = "--rate-limit",
                 paramLabel = "NAME",
@@ -133,6 +137,7 @@ public final class QueueCommand {
             if (retentionMillis != null) settings.setTaskKeyRetentionMillis(retentionMillis);
             if (isDeadLettering != null) settings.setDeadLetter(isDeadLettering);
             if (maxDispatchPerSecond != null) settings.setMaxDispatchPerSecond(maxDispatchPerSecond);
+            if (priority != null) settings.setPriority(priority);
             if (rateLimit != null) settings.setRateLimit(rateLimit);
             return settings.build();
         }

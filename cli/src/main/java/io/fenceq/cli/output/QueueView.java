@@ -65,6 +65,7 @@ public final class QueueView {
                         settings.getMaxDispatchPerSecond() == 0
                                 ? "no limit"
                                 : settings.getMaxDispatchPerSecond() + "/s");
+        if (settings.getPriority() > 0) table.addRow("Priority", settings.getPriority());
         if (!settings.getRateLimit().isEmpty()) table.addRow("Shared rate limit", settings.getRateLimit());
         new TreeMap<>(queue.getLabelsMap()).forEach((name, value) -> table.addRow("Label", name + "=" + value));
         table.printTo(output);

@@ -65,6 +65,7 @@ public final class TaskView {
                         (task.getTaskId() == 0 ? "none," : task.getTaskId()) + " in partition " + task.getPartition())
                 .addRow("Enqueued", task.hasEnqueuedAt() ? Instant.ofEpochMilli(task.getEnqueuedAt()) : "")
                 .addRow("Attempts", task.getAttempt() + ", of which " + task.getFailureCount() + " count as failures");
+        if (task.hasInheritedPriority()) table.addRow("Inherited priority", task.getInheritedPriority());
         if (task.hasFairnessKey()) table.addRow("Fairness key", task.getFairnessKey());
         table.printTo(output);
         printHistory(output, task);

@@ -17,6 +17,7 @@ public final class QueueDefaults {
             .setPaused(false)
             .setMaxDispatchPerSecond(0)
             .setRateLimit("")
+            .setPriority(0)
             .build();
 
     private QueueDefaults() {}

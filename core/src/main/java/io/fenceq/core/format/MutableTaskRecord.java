@@ -42,6 +42,8 @@ public final class MutableTaskRecord {
     public byte[] fairnessKey = NO_TEXT;
 
     public long fairnessRound;
+    public int successorPriority;
+    public int inheritedPriority;
     public boolean isSuccessor;
     public int bodyBytes;
     public long enqueuedAt;
@@ -89,6 +91,8 @@ public final class MutableTaskRecord {
         isSuccessor = record.getIsSuccessor();
         fairnessKey = record.getFairnessKeyBytes().toByteArray();
         fairnessRound = record.getFairnessRound();
+        successorPriority = record.getSuccessorPriority();
+        inheritedPriority = record.getInheritedPriority();
         bodyBytes = record.getBodyBytes();
         enqueuedAt = record.getEnqueuedAt();
         runAt = record.getRunAt();
@@ -120,6 +124,11 @@ public final class MutableTaskRecord {
     /** Returns the key of the ordering key's row, which is empty if the task has none. */
     public ByteString getKeyRow() {
         return keyRow == null ? ByteString.EMPTY : keyRow.toRowKey(RowKeys.KEY);
+    }
+
+    /** Returns the rank of a ready task in the index of inherited priorities or of fairness rounds, or 0 if it is in neither. */
+    public long getRank() {
+        return inheritedPriority == 0 ? fairnessRound : Priorities.toRank(inheritedPriority);
     }
 
     /** Returns the number of the current step, from 1. */
@@ -214,6 +223,8 @@ public final class MutableTaskRecord {
         output.writeVarint(TaskRecord.BODY_ID_FIELD_NUMBER, bodyId);
         output.writeBytes(TaskRecord.FAIRNESS_KEY_FIELD_NUMBER, fairnessKey);
         output.writeVarint(TaskRecord.FAIRNESS_ROUND_FIELD_NUMBER, fairnessRound);
+        output.writeVarint(TaskRecord.SUCCESSOR_PRIORITY_FIELD_NUMBER, successorPriority);
+        output.writeVarint(TaskRecord.INHERITED_PRIORITY_FIELD_NUMBER, inheritedPriority);
         for (int i = 0; i < continuations.size(); i++)
             output.writeMessage(TaskRecord.CONTINUATIONS_FIELD_NUMBER, continuations.get(i));
         output.writeVarint(TaskRecord.SHARED_DELAY_START_MILLIS_FIELD_NUMBER, sharedDelayStartMillis);

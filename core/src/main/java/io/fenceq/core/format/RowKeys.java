@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * detachedBody/{queueId}/{bodyId}    TaskBody of a later step or of a task that was scheduled
  * state{n}/{queueId}/{taskId}        TaskPointer, for every state but COMPLETED and CANCELLED
  * fairReady/{queueId}/{round}/{taskId}  TaskPointer of a ready task; see {@code FairTasks}
+ * inheritingReady/{queueId}/{rank}/{taskId}  TaskPointer of a ready task; see {@code InheritingTasks}
  * timer/{dueMillis}/{taskId}         TaskPointer of a DELAYED task that awaits a shard time
  * wallTimer/{runAt}/{taskId}         TaskPointer of a task that awaits a wall-clock time
  * successor/{key row}/{taskId}       TaskPointer of a task behind its key's current task
@@ -87,6 +88,7 @@ public final class RowKeys {
     public static final byte RETIRED_HASHES = 0x42;
     public static final byte FAIR_READY = 0x43;
     public static final byte EVENTS = 0x48;
+    public static final byte INHERITING_READY = 0x44;
     /** Plus the number of the state. */
     public static final byte STATE_INDEX = 0x10;
 

@@ -77,6 +77,7 @@ final class Announcer {
     private boolean isAwaitingPermit;
     private long congestionEndNanos = Long.MIN_VALUE;
     private boolean hasNewSubscriber;
+    private int priority;
 
     Announcer(Dispatcher dispatcher, Subscription subscription) {
         context = dispatcher.context;
@@ -143,6 +144,7 @@ final class Announcer {
         else if (waitStartNanos == NOT_WAITING) waitStartNanos = context.getNanos();
         if (subscription.lacksCredits()) {
             int taskCount = subscription.estimateReadyTasks();
+            updatePriority(taskCount);
             while (!unannouncedLocal.isEmpty())
                 announceTasks(unannouncedLocal.iterator().next(), taskCount);
             if (!unannounced.isEmpty()) announceToOtherBrokers(taskCount);
@@ -159,6 +161,15 @@ final class Announcer {
             if (getUnannounced(subscriber).contains(subscriber)) sendTaskCount(subscriber, 0);
         }
         pullingSubscribers.clear();
+    }
+
+    /** A busy gateway rarely pulls from an owner whose last announcement had a low priority, so a few learn of a rise at once. */
+    private void updatePriority(int taskCount) {
+        int previousPriority = priority;
+        priority = subscription.priorityTurns.findMaxPriority();
+        if (priority <= previousPriority) return;
+        Iterable<Subscriber> remote = Iterables.limit(Iterables.concat(awaited, overdue), MAX_BROADCAST_SUBSCRIBERS);
+        for (Subscriber subscriber : Iterables.concat(announcedLocal, remote)) sendTaskCount(subscriber, taskCount);
     }
 
     /** A gateway can leave an announcement of slow tasks unanswered although it has a credit for other tasks. */
@@ -302,7 +313,7 @@ final class Announcer {
                 .addAnnouncements(Announcement.newBuilder()
                         .setPoolId(subscriber.poolId)
                         .setTaskCount(taskCount)
-                        .setSlowTasks(slowTasks)
+                        .setSlowTasks(slowTasks).setPriority(priority)
                         .setAsksForCongestion(taskCount > 0 && needsCongestionReport())
                         .setHasLocalSubscriber(subscriber.subscription.prefetcher.hasLocalSubscriber()));
     }

@@ -1,5 +1,6 @@
 package io.fenceq.core.owner;
 
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static io.fenceq.core.common.Context.MILLISECOND;
@@ -26,7 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Matches an owner's ready tasks with the gateways' credits, round-robin over selectors, partitions and pulls. */
+/** Matches an owner's ready tasks with the gateways' credits, by priority, and round-robin over selectors, partitions and pulls. */
 final class Dispatcher {
     private static final long MAX_PREFETCH_NANOS = 5 * SECOND;
 
@@ -37,7 +38,7 @@ final class Dispatcher {
     private static final int HELD_CREDIT_LIMIT_FACTOR = 2;
 
     final Context context;
-    private final MissedTurns missedTurns = new MissedTurns(this);
+    final MissedTurns missedTurns = new MissedTurns(this);
     final SelectorIndex index = new SelectorIndex(text -> new Selector(text, this), missedTurns::removePartition);
     final PollTurns pollTurns = new PollTurns(index);
     private final AnswerLatency localLatency = new AnswerLatency(MILLISECOND);
@@ -270,12 +271,18 @@ final class Dispatcher {
             pull.returnUnusedCredits();
             return true;
         }
-        QueuePartition partition = selector.rotatePartitions(isSlow);
-        subscription.rotateSelector(selector);
+        PriorityTurns priorityTurns = subscription.priorityTurns;
+        int maxPriority = isSlow ? 0 : priorityTurns.findMaxPriority();
+        boolean isOutranked = maxPriority > 0 && requireNonNull(selector.findReadyPartition(false)).readyTasks.getPriority() < maxPriority;
+        boolean isPriorityTurn = isOutranked && priorityTurns.share.isPriorityTurn();
+        QueuePartition partition = isPriorityTurn ? priorityTurns.rotatePartitions(maxPriority) : selector.rotatePartitions(isSlow);
+        if (partition == null) return false;
+        if (!isPriorityTurn) subscription.rotateSelector(selector);
         subscription.missedTurns.isRegularTurn = false;
         PendingPull pollPull = isSlow ? null : pollTurns.findPull(partition);
-        if (serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull))
-            missedTurns.removePartition(partition);
+        boolean isUsed = serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull);
+        if (isUsed) missedTurns.removePartition(partition);
+        if (isOutranked && (isUsed || !isPriorityTurn)) priorityTurns.share.recordTurn(isPriorityTurn);
         return true;
     }
 
@@ -284,6 +291,7 @@ final class Dispatcher {
         if (!leaseTask(partition, recipient)) {
             index.markLoading(partition);
             missedTurns.addTurn(pull.subscriber.subscription, partition);
+            pull.subscriber.subscription.priorityTurns.recordMissedTurn(partition);
             return false;
         }
         index.endTurn(partition);

@@ -1,5 +1,6 @@
 package io.fenceq.core.owner;
 
+import io.fenceq.core.common.PriorityLevels;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.common.collect.Iterables;
@@ -50,6 +51,9 @@ final class Selector {
 
     /** Like {@link #readyPartitions}, for slow store groups. */
     private final ObjectLinkedOpenHashSet<QueuePartition> slowPartitions = new ObjectLinkedOpenHashSet<>(1);
+    /** Those of {@link #readyPartitions} that have a priority. That may have fallen since. */
+    final PriorityLevels<QueuePartition> priorityPartitions = new PriorityLevels<>();
+
     /** Partitions that have ready tasks, but await an index page. */
     private final Set<QueuePartition> loadingPartitions = new LinkedHashSet<>(2);
 
@@ -89,6 +93,7 @@ final class Selector {
         pageWaiters.remove(subscription);
         dispatcher.markChanged(this);
         if (!Iterables.isEmpty(getSubscriptions())) return false;
+        readyPartitions.forEach(priorityPartitions::remove);
         readyPartitions.clear();
         slowPartitions.clear();
         evictedQueues.clear();
@@ -114,6 +119,7 @@ final class Selector {
     void deactivate(Subscription subscription) {
         activeSubscriptions.remove(subscription);
         subscription.activeSelectors.remove(this);
+        subscription.priorityTurns.setPriority(this, 0);
         addInactive(subscription);
         dispatcher.markChanged(subscription);
     }
@@ -125,6 +131,9 @@ final class Selector {
         if (!isSlow && readyPartitions.isEmpty() && !slowPartitions.isEmpty())
             activeSubscriptions.forEach(dispatcher::markChanged);
         getPartitions(isSlow).add(partition);
+        int previousPriority = priorityPartitions.getMaxPriority();
+        priorityPartitions.setPriority(partition, isSlow ? 0 : partition.readyTasks.getPriority());
+        if (priorityPartitions.getMaxPriority() > previousPriority) activeSubscriptions.forEach(this::publishPriority);
         if (partition.reloadCause == QueuePartition.ReloadCause.SELECTOR) {
             if (countRetainablePartitions() > 0 && retainedPartitions.add(partition))
                 dispatcher.retainedPartitionCount++;
@@ -160,6 +169,7 @@ final class Selector {
 
     void markLoading(QueuePartition partition) {
         getPartitions(dispatcher.isSlow(partition)).remove(partition);
+        priorityPartitions.remove(partition);
         loadingPartitions.add(partition);
         if (deferredPartition == null) deferredPartition = partition;
         dispatcher.markChanged(this);
@@ -167,6 +177,7 @@ final class Selector {
 
     void removePartition(QueuePartition partition) {
         if (partition.equals(deferredPartition)) deferredPartition = null;
+        priorityPartitions.remove(partition);
         releasePartition(partition);
         stopLoading(partition);
         getPartitions(dispatcher.isSlow(partition)).remove(partition);
@@ -188,6 +199,7 @@ final class Selector {
         return loadingPartitions.contains(partition)
                 || retainedPartitions.contains(partition)
                 || partition.equals(deferredPartition)
+                || partition.equals(priorityPartitions.getFirst())
                 || partition.equals(Iterables.getFirst(getPartitions(dispatcher.isSlow(partition)), null));
     }
 
@@ -242,6 +254,22 @@ final class Selector {
             dispatcher.index.removePartition(partition);
         }
         return null;
+    }
+
+    /** Returns the highest priority of a dispatchable partition. If that is above 0, it is the first of {@link #priorityPartitions}. */
+    int findMaxPriority() {
+        for (QueuePartition partition; (partition = priorityPartitions.getFirst()) != null; ) {
+            int priority = partition.readyTasks.getPriority();
+            if (!partition.readyTasks.isDispatchable()) dispatcher.index.removePartition(partition);
+            else if (priority == priorityPartitions.getMaxPriority()) return priority;
+            else priorityPartitions.setPriority(partition, priority);
+        }
+        return 0;
+    }
+
+    private void publishPriority(Subscription subscription) {
+        subscription.priorityTurns.setPriority(this, priorityPartitions.getMaxPriority());
+        dispatcher.markChanged(subscription);
     }
 
     /** Returns whether a partition is dispatchable, loading or evicted with ready tasks. It may visit all of them. */
@@ -323,7 +351,7 @@ final class Selector {
             subscription.idleSelectors.remove(this);
         }
         subscription.activeSelectors.add(this);
-        dispatcher.markChanged(subscription);
+        publishPriority(subscription);
     }
 
     private void addInactive(Subscription subscription) {

@@ -19,6 +19,7 @@ final class Subscription {
     final List<Selector> selectors;
     final Announcer announcer;
     final Prefetcher prefetcher;
+    final PriorityTurns priorityTurns;
     final MissedTurns.SubscriptionTurns missedTurns = new MissedTurns.SubscriptionTurns();
 
     // Pulls with unused credits, in the order in which they are served.
@@ -42,6 +43,7 @@ final class Subscription {
         this.dispatcher = dispatcher;
         announcer = new Announcer(dispatcher, this);
         prefetcher = new Prefetcher(dispatcher);
+        priorityTurns = new PriorityTurns(dispatcher, this);
     }
 
     boolean hasSubscribers() {

@@ -90,6 +90,7 @@ public final class TaskViews {
                 .addAllHistory(record.history.toList());
         if (task.hasOrderingKey()) status.setOrderingKey(record.getOrderingKey());
         if (record.fairnessKey.length > 0) status.setFairnessKey(new String(record.fairnessKey, UTF_8));
+        if (record.inheritedPriority > 0) status.setInheritedPriority(record.inheritedPriority);
         if (!task.isRetired()) status.setEnqueuedAt(record.enqueuedAt);
         if (task.hasWallTimer()) {
             status.setRemainingMillis(Math.max(0, task.getWallDueMillis() - shard.context.getWallMillis()));

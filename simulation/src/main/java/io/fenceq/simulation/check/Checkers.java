@@ -55,6 +55,7 @@ public final class Checkers {
                 new RateLimits(state, scheduler, () -> areClocksAccurate),
                 noStarvedQueue,
                 fairTurns,
+                new InheritedPriorities(),
                 new PayloadReads(state),
                 new QueueLabels(state),
                 new ChangesApplyOnce(state),
@@ -71,7 +72,7 @@ public final class Checkers {
         state.addKnownQueuesAndEnqueues(previous.state);
         noStarvedQueue = new NoStarvedQueue(state, scheduler);
         invariants = List.of(
-                new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state), noStarvedQueue, fairTurns);
+                new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state), noStarvedQueue, fairTurns, new InheritedPriorities());
         store.setCommitListener(this::checkCommit);
     }
 

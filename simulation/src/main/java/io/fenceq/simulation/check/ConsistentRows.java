@@ -93,10 +93,9 @@ final class ConsistentRows implements Invariant {
                 RowKeys.STATE_INDEX + record.getStateValue(),
                 task.getCurrentQueue().getQueueId(),
                 indexId));
-        if (record.getFairnessRound() != 0) {
-            indexKeys.add(createKey(RowKeys.FAIR_READY, record.getQueueId(), record.getFairnessRound())
-                    .concat(ByteString.copyFrom(Longs.toByteArray(record.getTaskId()))));
-        }
+        if (record.getFairnessRound() != 0) indexKeys.add(createRankKey(RowKeys.FAIR_READY, record, record.getFairnessRound()));
+        if (record.getInheritedPriority() != 0)
+            indexKeys.add(createRankKey(RowKeys.INHERITING_READY, record, InheritedPriorities.getRank(record)));
         if (isScheduled) indexKeys.add(createKey(RowKeys.WALL_TIMER, record.getDeadlineMillis(), indexId));
         if (record.getState() == TaskState.DELAYED) {
             indexKeys.add(
@@ -216,6 +215,10 @@ final class ConsistentRows implements Invariant {
                     TaskState.forNumber(state),
                     expectedCounts[state]);
         }
+    }
+
+    private static ByteString createRankKey(int table, TaskRecord record, long rank) {
+        return createKey(table, record.getQueueId(), rank).concat(ByteString.copyFrom(Longs.toByteArray(record.getTaskId())));
     }
 
     private static ByteString createKey(int table, long first, long second) {

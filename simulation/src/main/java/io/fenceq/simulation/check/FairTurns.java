@@ -51,12 +51,13 @@ final class FairTurns implements Invariant {
         for (CommittedTask task : shard.liveTasks) {
             TaskRecord record = task.record;
             boolean isReady = record.getState() == TaskState.READY;
+            boolean needsRound = isReady && record.getInheritedPriority() == 0;
             checkInvariant(
                     record.getFairnessKey().equals(task.request.getFairnessKey()), "%s has a wrong fairnessKey", task);
             checkInvariant(
                     record.getFairnessRound() == 0
-                            ? !isReady || record.getFairnessKey().isEmpty()
-                            : isReady,
+                            ? !needsRound || record.getFairnessKey().isEmpty()
+                            : needsRound,
                     "%s has fairnessRound=%s",
                     task,
                     record.getFairnessRound());
@@ -95,7 +96,7 @@ final class FairTurns implements Invariant {
             if (change.before().getState() == TaskState.READY) keys.leasesByWaitingKey.remove(Key.of(change.before()));
         }
         for (AppliedCommit.TaskChange change : changes) {
-            if (!change.hasNewAttempt()) continue;
+            if (!change.hasNewAttempt() || change.before().getInheritedPriority() > 0) continue;
             Key leasedKey = Key.of(change.after());
             keys.leasesByWaitingKey.forEach((key, leases) -> checkInvariant(
                     key.queueId != leasedKey.queueId || leases.add(leasedKey, 1) < MAX_LEASES_OF_OTHER_KEY,

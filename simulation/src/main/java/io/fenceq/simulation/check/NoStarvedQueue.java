@@ -1,5 +1,6 @@
 package io.fenceq.simulation.check;
 
+import io.fenceq.core.common.PriorityShare;
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
@@ -75,7 +76,7 @@ final class NoStarvedQueue implements Invariant {
                 long factor = scope.shard == null ? 1 : queue.getGroup().getPartitionCount();
                 checkInvariant(
                         wait.clientNames.count(clientName)
-                                        <= MAX_OTHER_HAND_OUTS + (factor - 1) * HAND_OUTS_PER_PARTITION
+                                        <= (MAX_OTHER_HAND_OUTS + (factor - 1) * HAND_OUTS_PER_PARTITION) * countTurnsPerRound(queue)
                                 || waitNanos <= MAX_WAIT_NANOS + factor * computePermitIntervalNanos(queue),
                         "queue=%s starves in shard=%s: it has had ready tasks and no lease for %s ms, in which %s received %s tasks, the last from queue=%s",
                         queue.getName(),
@@ -100,6 +101,14 @@ final class NoStarvedQueue implements Invariant {
         if (scopes.isEmpty()) waitsByScope.remove(queueScope);
         else scopes.add(queueScope);
         return scopes;
+    }
+
+    /** Beside a higher priority, a queue has only a share of its turns. */
+    private int countTurnsPerRound(QueueDescriptor queue) {
+        int priority = queue.getSettings().getPriority();
+        return state.queuesByName.values().stream().anyMatch(other -> other.getSettings().getPriority() > priority)
+                ? PriorityShare.TURNS_PER_ROUND
+                : 1;
     }
 
     private static boolean hasReadyTasks(CommittedShard.@Nullable QueuePartition partition) {

@@ -191,7 +191,8 @@ final class Operator {
     private void updateQueue(Request.Builder request) {
         QueueSettings.Builder settings =
                 request.getUpdateQueueBuilder().setQueue(drawQueue()).getSettingsBuilder();
-        switch (scheduler.getRandom().nextInt(3)) {
+        switch (scheduler.getRandom().nextInt(4)) {
+            case 2 -> settings.setPriority(queueSet.drawPriority());
             case 0 -> settings.setMaxDispatchPerSecond(scheduler.drawElement(List.of(0, 20, 500)));
             case 1 -> settings.setMaxAttempts(scheduler.getRandom().nextInt(4));
             default -> settings.setPaused(scheduler.drawChance(0.4));

@@ -29,6 +29,7 @@ final class QueueSet {
     private final double delayRate;
     private final double nextStepRate;
     private final double fairnessKeyRate;
+    private final List<Integer> priorities;
     private final boolean areClocksAccurate;
 
     QueueSet(Scheduler scheduler, int shardCount, Profile profile, boolean areClocksAccurate) {
@@ -39,6 +40,7 @@ final class QueueSet {
         orderingKeyCount = scheduler.drawElement(List.of(1, 2, 4, 16));
         delayRate = scheduler.drawElement(List.of(0.0, 0.05, 0.5));
         nextStepRate = scheduler.drawElement(List.of(0.0, 0.1, 0.5));
+        priorities = scheduler.drawElement(List.of(List.of(0), List.of(0, 0, 1, 7, 100)));
         fairnessKeyRate = scheduler.drawElement(List.of(0.0, 0.1, 0.9));
         for (int group = scheduler.getRandom().nextInt(3); group >= 0; group--) {
             int partitionCount = drawPartitionCount();
@@ -73,7 +75,7 @@ final class QueueSet {
                         .setMaxAttempts(scheduler.drawElement(List.of(0, 0, 1, 3)))
                         .setDeadLetter(scheduler.drawChance(0.3))
                         .setRetryInitialMillis(scheduler.drawElement(List.of(1L, 50L)))
-                        .setRetryMaxMillis(500)
+                        .setRetryMaxMillis(500).setPriority(drawPriority())
                         .setTaskKeyRetentionMillis(scheduler.drawElement(List.of(10_000L, 86_400_000L, -1L))))
                 .build();
     }
@@ -141,6 +143,10 @@ final class QueueSet {
     /** The times are coarse, so that some are equal and some have passed. */
     long drawScheduleAt() {
         return (scheduler.getWallClockMillis() / 500 + scheduler.getRandom().nextInt(4)) * 500;
+    }
+
+    int drawPriority() {
+        return scheduler.drawElement(priorities);
     }
 
     String drawOrderingKey() {

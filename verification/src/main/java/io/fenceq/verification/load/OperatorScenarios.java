@@ -67,6 +67,7 @@ final class OperatorScenarios {
             FlowScenarios::continueTask,
             FlowScenarios::scheduleTasks,
             SchedulingScenarios::alternateFairnessKeys,
+            SchedulingScenarios::inheritPriority,
             OperatorScenarios::cancelLeasedTask);
 
     OperatorScenarios(RunContext context, ProblemCaller caller) {

@@ -1,5 +1,7 @@
 package io.fenceq.verification.load;
 
+import static io.fenceq.verification.history.ViolationType.REORDERED_TASK;
+import io.fenceq.protocol.v1.QueueSettings;
 import static io.fenceq.verification.history.ViolationType.MISSED_TURN;
 import static io.fenceq.verification.history.ViolationType.WRONG_STATUS;
 import static io.fenceq.verification.load.ScenarioQueue.checkEqual;
@@ -27,6 +29,20 @@ final class SchedulingScenarios {
         checkEqual(WRONG_STATUS, "the fairness key", "other", queue.getTask("0").getFairnessKey());
         checkLeasedWithin(queue, "0", 3);
         queue.drainTaskKeys();
+    }
+
+    static void inheritPriority(ScenarioQueue queue) throws InterruptedException {
+        queue.createQueue(1);
+        ScenarioQueue urgentQueue = queue.createSibling();
+        urgentQueue.updateSettings(QueueSettings.newBuilder().setPriority(5));
+        queue.enqueueTasks(BATCH_KEYS);
+        urgentQueue.enqueueTasks(List.of("z1"));
+        checkEqual(WRONG_STATUS, "the inherited priority", 5, queue.getTask("z").getInheritedPriority());
+        checkEqual(REORDERED_TASK, "the hand-outs of a successor", List.of(), urgentQueue.leaseTasks(1));
+        checkLeasedWithin(queue, "z", 1);
+        queue.drainTaskKeys();
+        urgentQueue.drainTaskKeys();
+        urgentQueue.deleteQueue();
     }
 
     /** Requires a lease of {@code taskKey} among the next {@code leaseCount}. A fault may lose its hand-out. */

@@ -48,6 +48,7 @@ final class TaskCodec {
                 queues.partitionCount(),
                 queues.leaseMillis(),
                 workload.hasOperator(),
+                workload.scheduling(),
                 workload.workers().poolCount());
         String workloadPrefix = workload.name() + "-" + Integer.toHexString(settingsHash) + ".";
         queuePrefix = workloadPrefix + "g" + generatorIndex + ".";

@@ -35,8 +35,8 @@ public record Workload(
 
     public Workload {
         api = Objects.requireNonNullElse(api, Api.SDK); // Reports of release 0.1.0 lack the field.
-        scheduling = Objects.requireNonNullElse(scheduling, new Scheduling(0)); // So do those before 0.5.0.
         feeds = Objects.requireNonNullElse(feeds, new Feeds(0, 0, 0));
+        scheduling = Objects.requireNonNullElse(scheduling, Scheduling.NONE); // So do those before 0.5.0.
         checkArgument(version == VERSION, "version is %s, but this build reads only version %s", version, VERSION);
         checkArgument(
                 name.matches("[A-Za-z0-9_-]{1,64}"), "name must be 1 to 64 of A-Z a-z 0-9 _ -, but is '%s'", name);
@@ -70,7 +70,7 @@ public record Workload(
                 api == Api.SDK || (!usesSqs && workers.unreliableCount() == 0 && workers.failureFraction() == 0),
                 "api %s needs usesSqs of false, and workers.unreliableCount and workers.failureFraction of 0",
                 api);
-        checkArgument(!usesSqs || scheduling.equals(new Scheduling(0)), "usesSqs needs the defaults of scheduling");
+        checkArgument(!usesSqs || scheduling.equals(Scheduling.NONE), "usesSqs needs the defaults of scheduling");
         checkRange("workers.poolCount", workers.poolCount(), 1, Math.min(workers.count(), queues.count()));
     }
 
@@ -173,9 +173,12 @@ public record Workload(
         }
     }
 
-    /** Half of the tasks have the first fairness key. */
-    public record Scheduling(int fairnessKeyCount) {
+    /** Half of the tasks have the first fairness key. Queue {@code i} has the priority {@code i % priorityCount}. */
+    public record Scheduling(int fairnessKeyCount, int priorityCount) {
+        static final Scheduling NONE = new Scheduling(0, 1);
+
         public Scheduling {
+            checkRange("scheduling.priorityCount", priorityCount, 1, 101);
             checkRange("scheduling.fairnessKeyCount", fairnessKeyCount, 0, 1_000_000_000);
         }
     }

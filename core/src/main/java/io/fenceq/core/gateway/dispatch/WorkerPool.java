@@ -1,5 +1,7 @@
 package io.fenceq.core.gateway.dispatch;
 
+import io.fenceq.core.common.PriorityShare;
+import io.fenceq.core.common.PriorityLevels;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.gateway.routing.OwnerLink;
@@ -41,6 +43,7 @@ public final class WorkerPool {
         int announcedTasks;
         int outstandingCredits;
         boolean isPreferred;
+        int priority;
         Announcement.SlowTasks slowTasks = Announcement.SlowTasks.NONE;
 
         /** Whether the last offer to this owner had spare credits. */
@@ -70,6 +73,9 @@ public final class WorkerPool {
     private final Set<OwnerCredits> announcingOwners = new LinkedHashSet<>();
     // The announcing owners that are local, or whose broker has no workers of this pool.
     private final Set<OwnerCredits> preferredOwners = new LinkedHashSet<>();
+    // The announcing owners whose tasks have a priority.
+    private final PriorityLevels<OwnerCredits> priorityOwners = new PriorityLevels<>();
+    private final PriorityShare priorityShare = new PriorityShare();
     // The owners that have announced only tasks of slow store groups. They are in neither set above.
     private final Set<OwnerCredits> slowOwners = new LinkedHashSet<>();
     private final Set<Session> freeSessions = new LinkedHashSet<>();
@@ -175,6 +181,7 @@ public final class WorkerPool {
         owner.isPreferred = isLocal(link) || !announcement.getHasLocalSubscriber();
         if (owner.slowTasks != announcement.getSlowTasks()) setAnnouncedTasks(owner, 0);
         owner.slowTasks = announcement.getSlowTasks();
+        owner.priority = announcement.getPriority();
         setAnnouncedTasks(owner, announcement.getTaskCount());
         pools.markChanged(this);
     }
@@ -268,13 +275,21 @@ public final class WorkerPool {
             } else if (announcingOwners.isEmpty()) {
                 return;
             } else {
-                boolean isFairTurn = ++answerCount % PULLS_PER_FAIR_TURN == 0 || preferredOwners.isEmpty();
-                OwnerCredits owner = (isFairTurn ? announcingOwners : preferredOwners)
-                        .iterator()
-                        .next();
-                answerAnnouncement(freeSessions.iterator().next(), owner, announcingOwners.size());
+                answerAnnouncement(freeSessions.iterator().next(), chooseAnnouncingOwner(), announcingOwners.size());
             }
         }
+    }
+
+    private OwnerCredits chooseAnnouncingOwner() {
+        boolean isFairTurn = (answerCount + 1) % PULLS_PER_FAIR_TURN == 0 || preferredOwners.isEmpty();
+        OwnerCredits owner = (isFairTurn ? announcingOwners : preferredOwners).iterator().next();
+        if (owner.priority < priorityOwners.getMaxPriority()) {
+            boolean isPriorityTurn = priorityShare.isPriorityTurn();
+            priorityShare.recordTurn(isPriorityTurn);
+            if (isPriorityTurn) return priorityOwners.rotateFirst();
+        }
+        answerCount++;
+        return owner;
     }
 
     private void answerAnnouncement(Session session, OwnerCredits owner, int ownerCount) {
@@ -288,6 +303,7 @@ public final class WorkerPool {
                 maxSlowCredits > 0);
         announcingOwners.remove(owner);
         preferredOwners.remove(owner);
+        priorityOwners.remove(owner);
         slowOwners.remove(owner);
         setAnnouncedTasks(owner, Math.max(0, owner.announcedTasks - credits));
     }
@@ -326,6 +342,7 @@ public final class WorkerPool {
         }
         announcedTasks += taskCount - owner.announcedTasks;
         owner.announcedTasks = taskCount;
+        priorityOwners.setPriority(owner, taskCount > 0 ? owner.priority : 0);
         if (taskCount > 0) announcingOwners.add(owner);
         else announcingOwners.remove(owner);
         if (taskCount > 0 && owner.isPreferred) preferredOwners.add(owner);

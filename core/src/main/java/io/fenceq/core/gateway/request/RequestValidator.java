@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway.request;
 
+import io.fenceq.core.format.Priorities;
 import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_KEY_BYTES;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_NAME_LENGTH;
@@ -343,6 +344,7 @@ public final class RequestValidator {
         if (settings.hasTaskKeyRetentionMillis() && retentionMillis != QueueDefaults.RETAIN_FOREVER) {
             checkRange("taskKeyRetentionMillis", retentionMillis, MIN_RETENTION_MILLIS, MAX_RETENTION_MILLIS);
         }
+        checkRange("priority", Integer.toUnsignedLong(settings.getPriority()), 0, Priorities.MAX_PRIORITY);
         if (settings.getMaxDispatchPerSecond() != 0) checkRate(settings.getMaxDispatchPerSecond());
         if (!settings.getRateLimit().isEmpty()) checkName("rateLimit", settings.getRateLimit());
     }

@@ -157,7 +157,7 @@ public final class CatalogOperation extends RequestOperation {
         return group.build();
     }
 
-    /** An operator's pause or rate limit does not make an application's unchanged declaration fail. */
+    /** An operator's pause, limit or priority does not make an application's unchanged declaration fail. */
     private static @Nullable String findDifference(QueueDescriptor existing, CreateQueueRequest creation) {
         if (!existing.getGroup().getName().equals(creation.getOrderingGroup())) {
             return "it exists with orderingGroup=" + existing.getGroup().getName() + ", not "
@@ -169,6 +169,7 @@ public final class CatalogOperation extends RequestOperation {
                 .setSharedDelayMillis(current.getSharedDelayMillis())
                 .setMaxDispatchPerSecond(current.getMaxDispatchPerSecond())
                 .setRateLimit(current.getRateLimit())
+                .setPriority(current.getPriority())
                 .mergeFrom(creation.getSettings())
                 .build();
         return QueueSettings.getDescriptor().getFields().stream()

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.deadline;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.row.TaskRow;
 import java.util.Set;
@@ -17,4 +18,8 @@ public interface DeadlineHandler {
 
     /** Returns the ordering groups in which a queue has scheduled tasks and awaits the replay after a restore. */
     Set<Long> findGroupsAwaitingReplay();
+
+    /** Requires the rows that change when {@code task} joins its key's order. Returns whether all are in memory. */
+    @CanIgnoreReturnValue
+    boolean requireAppend(Operation operation, TaskRow task);
 }

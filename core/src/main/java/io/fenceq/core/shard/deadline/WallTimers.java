@@ -141,6 +141,10 @@ final class WallTimers {
                     .sum())) return;
             List<TaskRow> tasks = pointers.stream().map(this::requireTask).toList();
             if (isWaiting() || !requireKeys(tasks)) return;
+            for (TaskRow task : tasks) {
+                if (task.isScheduled()) handler.requireAppend(this, task);
+            }
+            if (isWaiting()) return;
             Set<Long> replayGroupIds = handler.findGroupsAwaitingReplay();
             for (int i = 0; i < tasks.size(); i++) {
                 TaskRow task = tasks.get(i);

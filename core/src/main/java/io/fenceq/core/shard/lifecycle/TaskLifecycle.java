@@ -88,7 +88,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         history.encodeChanges(mutations);
     }
 
-    /** Creates a task in a row that is absent or expired. The caller has required {@code keyRow}, unless it is null. */
+    /** Creates a task in a row that is absent or expired. The caller has called {@link #requireAppend} for {@code keyRow}, unless it is null. */
     public void createTask(
             TaskRow task, QueuePartition partition, NewTask newTask, long contentDigest, @Nullable RowDigest keyRow) {
         EnqueueTaskRequest options = newTask.options;
@@ -342,7 +342,7 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     public void redriveTask(Operation operation, TaskRow task, String reason, String actor) {
         operation.requireBody(task);
-        if (!requireKey(operation, task)) return;
+        if (!requireAppend(operation, task)) return;
         task.record.failureCount = 0;
         task.record.outcome = Outcome.CLOSED;
         releaseDeadLetter(task);
@@ -360,7 +360,7 @@ public final class TaskLifecycle implements DeadlineHandler {
     }
 
     public void runTaskNow(Operation operation, TaskRow task, String reason, String actor) {
-        if (!requireKey(operation, task)) return;
+        if (!requireAppend(operation, task)) return;
         events.addEvent(
                 task, TaskEvents.createEvent(TaskEvent.Type.RUN_NOW, reason).setActor(actor));
         appendExistingTask(task, 0);
@@ -376,6 +376,18 @@ public final class TaskLifecycle implements DeadlineHandler {
         if (current != null && current.getState() == (isPaused ? TaskState.READY : TaskState.WAITING)) {
             makeRunnable(current, current.record.deadlineMillis);
         }
+    }
+
+    /** Requires what a new task of {@code key} in {@code partition} changes: the current task, which may inherit its priority. */
+    public static void requireAppend(Operation operation, QueuePartition partition, KeyRow key) {
+        if (partition.getSettings().getPriority() > 0 && key.hasCurrentTask()) operation.requireTask(key.getCurrentTask());
+    }
+
+    @Override
+    public boolean requireAppend(Operation operation, TaskRow task) {
+        if (!requireKey(operation, task)) return false;
+        if (task.hasOrderingKey()) requireAppend(operation, partitions.getPartition(task), operation.requireKeyOf(task));
+        return !operation.isWaiting();
     }
 
     /** Requires what finishing the task changes: its key, and the successor that becomes current. */
@@ -426,7 +438,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         events.publishEvent(task, partitions.getPartition(task), TaskEvent.Type.APPENDED);
     }
 
-    /** Gives the task the next ID, and puts it last in the order of its key, which the caller has required. */
+    /** Gives the task the next ID, and puts it last in the order of its key. The caller has called {@link #requireAppend}. */
     private void appendTask(TaskRow task, long dueMillis) {
         QueuePartition partition = partitions.getPartition(task);
         storage.tenure.skipTaskIds(partition.getDescriptor().getGroup().getTaskIdFloor());
@@ -438,7 +450,10 @@ public final class TaskLifecycle implements DeadlineHandler {
         KeyRow key = findKey(task);
         if (key != null && key.hasCurrentTask()) {
             setState(task, TaskState.WAITING, dueMillis);
+            task.record.successorPriority = partition.getSettings().getPriority();
             key.addSuccessor(task);
+            if (task.record.successorPriority > 0)
+                inheritPriority((TaskRow) storage.rows.getLoadedRow(RowKeys.TASK, key.getCurrentTask()), key);
         } else {
             if (key != null) setCurrent(key, task);
             makeRunnable(task, dueMillis);
@@ -478,6 +493,12 @@ public final class TaskLifecycle implements DeadlineHandler {
         else if (deadlineMillis > nowMillis) setState(task, TaskState.DELAYED, deadlineMillis);
         else if (awaitsRunAt) setState(task, TaskState.DELAYED, 0);
         else setState(task, TaskState.READY, nowMillis);
+        if (key != null && key.getMaxSuccessorPriority() > 0) inheritPriority(task, key);
+    }
+
+    private void inheritPriority(TaskRow current, KeyRow key) {
+        if (current.getState() == TaskState.READY)
+            partitions.getPartition(current).readyTasks.raisePriority(current, key.getMaxSuccessorPriority());
     }
 
     /** Call before adding the failure's event. */
@@ -556,6 +577,7 @@ public final class TaskLifecycle implements DeadlineHandler {
             case LEASED -> deadlines.removeLease(task);
             default -> {}
         }
+        if (state != TaskState.READY) task.record.inheritedPriority = 0;
         task.record.state = state;
         task.record.deadlineMillis = deadlineMillis;
         boolean isNewTask = previousState == TaskState.TASK_STATE_UNSPECIFIED && task.record.getStep() == 1;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ready tasks of one partition, which are leased as the queue's limits allow: in the order of their IDs, or as {@link
- * FairTasks} while any of them has a fairness key.
+ * FairTasks} while any of them has a fairness key. {@link InheritingTasks} go first.
  *
  * <p>Invariant: {@link #allTasks} has every ready task, and a task has at most one rank, whose index has it too.
  */
@@ -35,6 +35,7 @@ public final class ReadyTasks {
     private boolean isClosed;
     private boolean isThrottled;
     private @Nullable FairTasks fairTasks;
+    private @Nullable InheritingTasks inheritingTasks;
     private @Nullable BodyReadAhead bodyReadAhead;
     private @Nullable PartitionLimiter limiter;
 
@@ -51,6 +52,12 @@ public final class ReadyTasks {
                 || (partition.hasRateLimit() && !getLimiter().isAvailable());
         if (isThrottled) partitions.resources.evictedQueues.suspendQueue(partition.getQueueId());
         return !isThrottled;
+    }
+
+    /** Returns the priority of the queue, or a higher one that a ready task has inherited. */
+    public int getPriority() {
+        int priority = partition.getSettings().getPriority();
+        return inheritingTasks == null ? priority : Math.max(priority, inheritingTasks.getPriority());
     }
 
     /** Returns whether the partition waits for the lease budget or for a rate limit. */
@@ -138,17 +145,30 @@ public final class ReadyTasks {
     /** Ranks a task that has become ready, and returns whether it is near the front. */
     public boolean addTask(TaskRow task) {
         boolean isInWindow = allTasks.addTask(task.getPointer());
-        // Beside tasks with fairness keys, those without one count as one key.
-        if (task.record.fairnessKey.length > 0 || countFairTasks() > 0)
+        if (task.record.inheritedPriority > 0) {
+            isInWindow = getInheritingTasks().index.addTask(task.getRankedPointer());
+        } else if (task.record.fairnessKey.length > 0 || countFairTasks() > 0) {
+            // Beside tasks with fairness keys, those without one count as one key.
             isInWindow = getFairTasks().addTask(task);
+        }
         notifyListener();
         return isInWindow;
+    }
+
+    /** Lets a ready task inherit {@code priority}, unless it has as high a one. */
+    public void raisePriority(TaskRow task, int priority) {
+        if (priority <= Math.max(task.record.inheritedPriority, partition.getSettings().getPriority())) return;
+        task.markChanged();
+        partition.markChanged();
+        removeTask(task);
+        task.record.inheritedPriority = priority;
+        task.isInIndexWindow = addTask(task);
     }
 
     /** Undoes {@link #leaseTask} for a task that stays ready. */
     public void returnTask(TaskRow task) {
         allTasks.getEntries().add(task.getPointer());
-        if (task.record.fairnessRound != 0) getFairTasks().index.getEntries().add(task.getRankedPointer());
+        if (task.record.getRank() != 0) getRankedIndex(task).getEntries().add(task.getRankedPointer());
         notifyListener();
     }
 
@@ -156,6 +176,8 @@ public final class ReadyTasks {
         cachedFirstReadyNanos = UNKNOWN_READY_TIME;
         allTasks.removeTask(task.getIndexPosition());
         if (task.record.fairnessRound != 0) getFairTasks().removeTask(task);
+        else if (task.record.inheritedPriority > 0)
+            getRankedIndex(task).removeTask(IndexEntry.createPosition(task.record.getRank(), task.record.taskId));
     }
 
     public void notifyListener() {
@@ -172,12 +194,14 @@ public final class ReadyTasks {
 
     void decode(PartitionRecord record) {
         allTasks.restore(countTasks(), 0, record.getMinReadyTaskId());
+        if (record.hasInheritingTasks()) getInheritingTasks().index.decode(record.getInheritingTasks());
         if (record.hasFairTasks()) getFairTasks().decode(record.getFairTasks());
     }
 
     void encode(PartitionRecord.Builder record) {
         checkState(allTasks.countTasks() == countTasks(), "queueId=%s has a wrong ready index", partition.getQueueId());
         record.setMinReadyTaskId(allTasks.findMinPosition().taskId());
+        if (countInheritingTasks() > 0) record.setInheritingTasks(getInheritingTasks().index.encode());
         if (fairTasks != null && countFairTasks() > 0) record.setFairTasks(fairTasks.encode());
     }
 
@@ -185,6 +209,7 @@ public final class ReadyTasks {
         cachedFirstReadyNanos = getFirstReadyNanos();
         allTasks.close();
         if (fairTasks != null) fairTasks.index.close();
+        if (inheritingTasks != null) inheritingTasks.index.close();
         isClosed = true;
         partitions.resources.leaseBudget.cancelWait(partition);
         closeLimiter();
@@ -202,18 +227,38 @@ public final class ReadyTasks {
         return fairTasks == null ? 0 : fairTasks.index.countTasks();
     }
 
+    private long countInheritingTasks() {
+        return inheritingTasks == null ? 0 : inheritingTasks.index.countTasks();
+    }
+
     /** Returns the index that has the next turn, or null if all tasks are taken. */
     private @Nullable ReadyIndex findNextIndex() {
-        boolean hasUnrankedTask = countTasks() > countFairTasks() && !allTasks.isEmpty();
+        if (inheritingTasks == null || inheritingTasks.index.isEmpty()) return findRegularIndex();
+        ReadyIndex regularIndex = inheritingTasks.share.isPriorityTurn() ? null : findRegularIndex();
+        return regularIndex == null ? inheritingTasks.index : regularIndex;
+    }
+
+    private @Nullable ReadyIndex findRegularIndex() {
+        boolean hasUnrankedTask = countTasks() > countFairTasks() + countInheritingTasks() && !allTasks.isEmpty();
         if (fairTasks != null && !fairTasks.index.isEmpty() && !(hasUnrankedTask && fairTasks.isUnrankedTurn))
             return fairTasks.index;
         return hasUnrankedTask ? allTasks : null;
     }
 
     private void recordTurn(ReadyIndex index, IndexEntry pointer) {
+        if (inheritingTasks != null) inheritingTasks.share.recordTurn(index.equals(inheritingTasks.index));
         if (fairTasks == null) return;
         if (index.equals(fairTasks.index)) fairTasks.recordTurn(pointer);
-        else fairTasks.isUnrankedTurn = false;
+        else if (index.equals(allTasks)) fairTasks.isUnrankedTurn = false;
+    }
+
+    private ReadyIndex getRankedIndex(TaskRow task) {
+        return task.record.inheritedPriority > 0 ? getInheritingTasks().index : getFairTasks().index;
+    }
+
+    private InheritingTasks getInheritingTasks() {
+        if (inheritingTasks == null) inheritingTasks = new InheritingTasks(partition);
+        return inheritingTasks;
     }
 
     private FairTasks getFairTasks() {

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.request;
 
+import io.fenceq.core.shard.lifecycle.TaskLifecycle;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
 import static io.fenceq.core.common.Context.MILLISECOND;
@@ -142,6 +143,14 @@ final class EnqueueOperation extends RequestOperation {
         }
     }
 
+    private boolean requireAppends() {
+        for (Item item : items) {
+            if (item.keyRow != null && item.partition.getSettings().getPriority() > 0)
+                TaskLifecycle.requireAppend(this, item.partition, requireKey(item.keyRow));
+        }
+        return !isWaiting();
+    }
+
     private void requirePurgedTasks() {
         for (Item item : items) {
             if (item.purgedWindows == null) continue;
@@ -156,6 +165,7 @@ final class EnqueueOperation extends RequestOperation {
         if (!isWaiting()) requirePurgedTasks();
         if (isWaiting()
                 || !checkPartitions()
+                || !requireAppends()
                 || !checkTransitTime()
                 || !checkCallOrder()
                 || !checkWindowEnds()

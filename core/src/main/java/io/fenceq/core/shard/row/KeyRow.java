@@ -46,6 +46,7 @@ public final class KeyRow extends DigestRow {
     private long successorVersion;
 
     private @Nullable PagedIndex successors;
+    private @Nullable SuccessorPriorities successorPriorities;
     private @Nullable List<ReadWaiter> successorWaiters;
     private boolean isStored;
     private boolean isStoredAsPaused;
@@ -83,6 +84,10 @@ public final class KeyRow extends DigestRow {
 
     public long getSuccessorVersion() {
         return successorVersion;
+    }
+
+    public int getMaxSuccessorPriority() {
+        return successorPriorities == null ? 0 : successorPriorities.getMaxPriority();
     }
 
     public PagedIndex getSuccessors() {
@@ -130,12 +135,17 @@ public final class KeyRow extends DigestRow {
     public void removeSuccessor(TaskRow task) {
         getSuccessors().remove(task.getIndexPosition());
         countSuccessor(task, false);
+        task.record.successorPriority = 0;
         storedSuccessorLimit = Math.max(1, storedSuccessorLimit - 1);
     }
 
     private void countSuccessor(TaskRow task, boolean isSuccessor) {
         task.record.isSuccessor = isSuccessor;
         successorCount += isSuccessor ? 1 : -1;
+        if (task.record.successorPriority > 0) {
+            if (successorPriorities == null) successorPriorities = new SuccessorPriorities(List.of());
+            successorPriorities.addCount(task.record.successorPriority, isSuccessor ? 1 : -1);
+        }
         successorVersion++;
         markChanged();
     }
@@ -146,6 +156,8 @@ public final class KeyRow extends DigestRow {
         currentTask = record.getCurrentTaskRow().isEmpty() ? null : RowDigest.fromRowKey(record.getCurrentTaskRow());
         currentTaskId = record.getCurrentTaskId();
         successorCount = record.getSuccessorCount();
+        if (record.getSuccessorPrioritiesCount() > 0)
+            successorPriorities = new SuccessorPriorities(record.getSuccessorPrioritiesList());
         isPaused = record.getIsPaused();
         isPauseTemporary = record.getIsPauseTemporary();
         firstSuccessors = record.getFirstSuccessorsList().stream()
@@ -173,7 +185,7 @@ public final class KeyRow extends DigestRow {
 
     @Override
     public int countVariableBytes() {
-        return (int) Math.min(successorCount, getStoredSuccessorLimit()) * RecordCopies.MAX_COPY_BYTES;
+        return (int) Math.min(successorCount, getStoredSuccessorLimit()) * RecordCopies.MAX_COPY_BYTES + (successorPriorities == null ? 0 : successorPriorities.estimateEncodedBytes());
     }
 
     @Override
@@ -198,6 +210,7 @@ public final class KeyRow extends DigestRow {
         if (currentTask != null) currentTask.writeRowKey(output, KeyRecord.CURRENT_TASK_ROW_FIELD_NUMBER, RowKeys.TASK);
         output.writeVarint(KeyRecord.CURRENT_TASK_ID_FIELD_NUMBER, currentTaskId);
         output.writeVarint(KeyRecord.SUCCESSOR_COUNT_FIELD_NUMBER, successorCount);
+        if (successorPriorities != null) successorPriorities.writeTo(output);
         output.writeBool(KeyRecord.IS_PAUSED_FIELD_NUMBER, isPaused);
         if (successors != null) firstSuccessors = successors.peekFirst(getStoredSuccessorLimit());
         for (int index = 0; index < firstSuccessors.size(); index++) {

@@ -222,7 +222,7 @@ public final class TaskRow extends DigestRow {
 
     /** Returns the entry of a ready task in the index of its rank. */
     public IndexEntry getRankedPointer() {
-        return createPointer(record.fairnessRound, ByteString.EMPTY);
+        return createPointer(record.getRank(), ByteString.EMPTY);
     }
 
     /** The task is ready or a successor. */
@@ -406,7 +406,7 @@ public final class TaskRow extends DigestRow {
             putEntry(
                     mutations,
                     requireNonNull(rankKey),
-                    createPointer(record.fairnessRound, RecordCopies.createCopy(record, encoder)));
+                    createPointer(record.getRank(), RecordCopies.createCopy(record, encoder)));
         }
         storedRankKey = rankKey;
         isStoredRecordCopyable = RecordCopies.isCopyable(record);
@@ -523,9 +523,9 @@ public final class TaskRow extends DigestRow {
     }
 
     private byte @Nullable [] getRankKey() {
-        return record.fairnessRound == 0
-                ? null
-                : RowKeys.forRankedTask(RowKeys.FAIR_READY, record.queueId, record.fairnessRound, record.taskId);
+        if (record.getRank() == 0) return null;
+        byte table = record.inheritedPriority == 0 ? RowKeys.FAIR_READY : RowKeys.INHERITING_READY;
+        return RowKeys.forRankedTask(table, record.queueId, record.getRank(), record.taskId);
     }
 
     private byte @Nullable [] getSuccessorKey() {

@@ -1,0 +1,24 @@
+# Priorities
+
+## Problem
+
+A worker of two queues gave refunds half of its leases, or 4% under one prefix with 20 bulk queues. With workers of their own, a refund behind its account's bulk task still waited 5.1 s.
+
+## Options
+
+The rejected options were not built.
+
+| Option | Decision |
+|---|---|
+| Strict priority | Rejected: it starves the lower queues, and with them every urgent task whose predecessor is there. |
+| One round-robin per priority, with weights | Rejected: missed turns, slow groups and evicted queues would each need to know the levels. |
+| The existing round-robin stays. If its next choice is outranked, the highest priority goes first seven times in eight | Chosen. Without priorities, or with equal ones, nothing changes. The same rule picks the owner at a gateway, the partition at an owner, and the task in a partition. |
+| A key's row stores only the highest priority of its successors | Rejected: once that successor has run or is cancelled, the next value needs a scan of all of them. |
+| A key's row counts its successors per priority | Chosen. It is exact, and absent without priorities. |
+| Negative priorities | Rejected: a successor with the default priority would then have to read its predecessor, so a plain enqueue would pay. |
+
+## Design
+
+- A backlog asks for admission before its leases, and so misses its turn at first. The other queues would get every credit that is not held for it. So lower priorities wait with it, for at most 20 ms per miss.
+- A task that inherits moves to an index of its own, ordered by priority. Its partition's record has that index's first position, so a new owner knows the partition's priority without a read.
+- An announcement carries the owner's highest priority. A rise is announced again, because a busy gateway rarely pulls from an owner of low priority.

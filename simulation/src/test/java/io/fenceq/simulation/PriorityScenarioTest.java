@@ -102,7 +102,10 @@ class PriorityScenarioTest {
     private String findOwner(String queue) {
         Request.Builder query = Request.newBuilder();
         query.getGetQueueBuilder().setQueue(queue);
-        return scenario.call(scenario.getOwner(), query).getGetQueue().getPartitions(0).getOwner();
+        return scenario.call(scenario.getOwner(), query)
+                .getGetQueue()
+                .getPartitions(0)
+                .getOwner();
     }
 
     private void enqueueTasks(String queue, int taskCount, IntFunction<String> toOrderingKey) {
@@ -123,7 +126,8 @@ class PriorityScenarioTest {
         for (int index = 0; index < taskCount; index++) {
             LeasedTask task = pollTasks().get(0);
             handledTaskKeys.add(task.getTaskKey());
-            assertTrue(scenario.call(scenario.getOwner(), Scenario.createCompletion(task)).hasCompleteTask());
+            assertTrue(scenario.call(scenario.getOwner(), Scenario.createCompletion(task))
+                    .hasCompleteTask());
         }
     }
 

@@ -114,7 +114,10 @@ public final class QueueCommand {
         @Nullable
         Double maxDispatchPerSecond;
 
-        @Option(names = "--priority", paramLabel = "N", description = "0 to 100; a worker of several queues serves the higher one first.")
+        @Option(
+                names = "--priority",
+                paramLabel = "N",
+                description = "0 to 100; a worker of several queues serves the higher one first.")
         @Nullable
         Integer priority;
 

@@ -20,20 +20,25 @@ public final class PriorityLevels<T> {
     }
 
     public @Nullable T getFirst() {
-        return elementsByPriority.isEmpty() ? null : elementsByPriority.lastEntry().getValue().iterator().next();
+        return elementsByPriority.isEmpty()
+                ? null
+                : elementsByPriority.lastEntry().getValue().iterator().next();
     }
 
     /** An element keeps its position if its priority is unchanged. The priority 0 removes it. */
     public void setPriority(T element, int priority) {
         if (priority == 0 && prioritiesByElement.isEmpty()) return;
-        Integer previous = priority == 0 ? prioritiesByElement.remove(element) : prioritiesByElement.put(element, priority);
+        Integer previous =
+                priority == 0 ? prioritiesByElement.remove(element) : prioritiesByElement.put(element, priority);
         if (previous != null && previous != priority) {
             Set<T> level = requireNonNull(elementsByPriority.get(previous));
             level.remove(element);
             if (level.isEmpty()) elementsByPriority.remove(previous);
         }
         if (priority > 0)
-            elementsByPriority.computeIfAbsent(priority, key -> new LinkedHashSet<>()).add(element);
+            elementsByPriority
+                    .computeIfAbsent(priority, key -> new LinkedHashSet<>())
+                    .add(element);
     }
 
     public void remove(T element) {

@@ -8,7 +8,7 @@ public final class Priorities {
 
     /** The highest priority has the rank 1. */
     public static long toRank(int priority) {
-        return MAX_PRIORITY + 1 - priority;
+        return MAX_PRIORITY + 1L - priority;
     }
 
     /** Returns 0 for a rank after that of the lowest priority. */

@@ -313,7 +313,8 @@ final class Announcer {
                 .addAnnouncements(Announcement.newBuilder()
                         .setPoolId(subscriber.poolId)
                         .setTaskCount(taskCount)
-                        .setSlowTasks(slowTasks).setPriority(priority)
+                        .setSlowTasks(slowTasks)
+                        .setPriority(priority)
                         .setAsksForCongestion(taskCount > 0 && needsCongestionReport())
                         .setHasLocalSubscriber(subscriber.subscription.prefetcher.hasLocalSubscriber()));
     }

@@ -1,10 +1,10 @@
 package io.fenceq.core.owner;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -273,9 +273,11 @@ final class Dispatcher {
         }
         PriorityTurns priorityTurns = subscription.priorityTurns;
         int maxPriority = isSlow ? 0 : priorityTurns.findMaxPriority();
-        boolean isOutranked = maxPriority > 0 && requireNonNull(selector.findReadyPartition(false)).readyTasks.getPriority() < maxPriority;
+        boolean isOutranked = maxPriority > 0
+                && requireNonNull(selector.findReadyPartition(false)).readyTasks.getPriority() < maxPriority;
         boolean isPriorityTurn = isOutranked && priorityTurns.share.isPriorityTurn();
-        QueuePartition partition = isPriorityTurn ? priorityTurns.rotatePartitions(maxPriority) : selector.rotatePartitions(isSlow);
+        QueuePartition partition =
+                isPriorityTurn ? priorityTurns.rotatePartitions(maxPriority) : selector.rotatePartitions(isSlow);
         if (partition == null) return false;
         if (!isPriorityTurn) subscription.rotateSelector(selector);
         subscription.missedTurns.isRegularTurn = false;

@@ -59,12 +59,15 @@ final class PriorityTurns {
     /** Returns the next partition of {@code priority}, from {@link #findMaxPriority}, or null if that is only awaited. */
     @Nullable
     QueuePartition rotatePartitions(int priority) {
-        return selectors.getMaxPriority() == priority ? selectors.rotateFirst().priorityPartitions.rotateFirst() : null;
+        return selectors.getMaxPriority() == priority
+                ? selectors.rotateFirst().priorityPartitions.rotateFirst()
+                : null;
     }
 
     void recordMissedTurn(QueuePartition partition) {
         int priority = partition.readyTasks.getPriority();
-        if (priority == 0 || dispatcher.isSlow(partition) || (awaitedPartition != null && priority <= awaitedPriority)) return;
+        if (priority == 0 || dispatcher.isSlow(partition) || (awaitedPartition != null && priority <= awaitedPriority))
+            return;
         awaitedPartition = partition;
         awaitedPriority = priority;
         waitTimer.scheduleWithin(MAX_WAIT_NANOS);

@@ -1,9 +1,9 @@
 package io.fenceq.core.owner;
 
-import io.fenceq.core.common.PriorityLevels;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.common.collect.Iterables;
+import io.fenceq.core.common.PriorityLevels;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;

@@ -72,7 +72,12 @@ public final class Checkers {
         state.addKnownQueuesAndEnqueues(previous.state);
         noStarvedQueue = new NoStarvedQueue(state, scheduler);
         invariants = List.of(
-                new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state), noStarvedQueue, fairTurns, new InheritedPriorities());
+                new ConsistentRows(),
+                new PerKeyOrder(state),
+                new NoSkippedTask(state),
+                noStarvedQueue,
+                fairTurns,
+                new InheritedPriorities());
         store.setCommitListener(this::checkCommit);
     }
 

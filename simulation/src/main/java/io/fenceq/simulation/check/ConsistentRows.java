@@ -93,7 +93,8 @@ final class ConsistentRows implements Invariant {
                 RowKeys.STATE_INDEX + record.getStateValue(),
                 task.getCurrentQueue().getQueueId(),
                 indexId));
-        if (record.getFairnessRound() != 0) indexKeys.add(createRankKey(RowKeys.FAIR_READY, record, record.getFairnessRound()));
+        if (record.getFairnessRound() != 0)
+            indexKeys.add(createRankKey(RowKeys.FAIR_READY, record, record.getFairnessRound()));
         if (record.getInheritedPriority() != 0)
             indexKeys.add(createRankKey(RowKeys.INHERITING_READY, record, InheritedPriorities.getRank(record)));
         if (isScheduled) indexKeys.add(createKey(RowKeys.WALL_TIMER, record.getDeadlineMillis(), indexId));
@@ -218,7 +219,8 @@ final class ConsistentRows implements Invariant {
     }
 
     private static ByteString createRankKey(int table, TaskRecord record, long rank) {
-        return createKey(table, record.getQueueId(), rank).concat(ByteString.copyFrom(Longs.toByteArray(record.getTaskId())));
+        return createKey(table, record.getQueueId(), rank)
+                .concat(ByteString.copyFrom(Longs.toByteArray(record.getTaskId())));
     }
 
     private static ByteString createKey(int table, long first, long second) {

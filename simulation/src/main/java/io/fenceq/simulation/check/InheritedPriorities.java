@@ -27,8 +27,8 @@ final class InheritedPriorities implements Invariant {
     public void checkCommit(AppliedCommit commit) {
         CommittedShard shard = commit.shard();
         checkKeyRows(shard);
-        shard.partitionsByQueueId.forEach((queueId, partition) ->
-                FairTurns.checkIndex(shard, queueId, partition.record().getInheritingTasks(), InheritedPriorities::getRank));
+        shard.partitionsByQueueId.forEach((queueId, partition) -> FairTurns.checkIndex(
+                shard, queueId, partition.record().getInheritingTasks(), InheritedPriorities::getRank));
         for (AppliedCommit.TaskChange change : commit.changes()) {
             TaskRecord record = change.after();
             checkInvariant(
@@ -37,11 +37,16 @@ final class InheritedPriorities implements Invariant {
                     change.task());
             boolean isNewSuccessor = record.getIsSuccessor() && change.hasNewId();
             if (isNewSuccessor) {
-                findConstantPriority(commit, record).ifPresent(priority -> checkInvariant(
-                        record.getSuccessorPriority() == priority, "%s lacks priority=%s", change.task(), priority));
+                findConstantPriority(commit, record)
+                        .ifPresent(priority -> checkInvariant(
+                                record.getSuccessorPriority() == priority,
+                                "%s lacks priority=%s",
+                                change.task(),
+                                priority));
             }
             KeyRecord key = shard.keysByRow.get(record.getKeyRow());
-            if (key != null && (change.hasEntered(TaskState.READY) || (isNewSuccessor && record.getSuccessorPriority() > 0)))
+            if (key != null
+                    && (change.hasEntered(TaskState.READY) || (isNewSuccessor && record.getSuccessorPriority() > 0)))
                 checkCurrentTask(commit, key);
         }
     }
@@ -62,12 +67,16 @@ final class InheritedPriorities implements Invariant {
     private static void checkCurrentTask(AppliedCommit commit, KeyRecord key) {
         CommittedTask current = requireNonNull(commit.shard().tasksByRow.get(key.getCurrentTaskRow()));
         if (current.record.getState() != TaskState.READY) return;
-        int expected = key.getSuccessorPrioritiesList().stream().mapToInt(PriorityCount::getPriority).max().orElse(0);
-        findConstantPriority(commit, current.record).ifPresent(priority -> checkInvariant(
-                Math.max(priority, current.record.getInheritedPriority()) >= expected,
-                "%s has not inherited priority=%s",
-                current,
-                expected));
+        int expected = key.getSuccessorPrioritiesList().stream()
+                .mapToInt(PriorityCount::getPriority)
+                .max()
+                .orElse(0);
+        findConstantPriority(commit, current.record)
+                .ifPresent(priority -> checkInvariant(
+                        Math.max(priority, current.record.getInheritedPriority()) >= expected,
+                        "%s has not inherited priority=%s",
+                        current,
+                        expected));
     }
 
     /** Returns the priority of the task's queue, unless the commit has created or changed its partition's settings. */

@@ -1,12 +1,12 @@
 package io.fenceq.simulation.check;
 
-import io.fenceq.core.common.PriorityShare;
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.fenceq.core.common.PriorityShare;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.RateLimitRecord;
@@ -76,7 +76,8 @@ final class NoStarvedQueue implements Invariant {
                 long factor = scope.shard == null ? 1 : queue.getGroup().getPartitionCount();
                 checkInvariant(
                         wait.clientNames.count(clientName)
-                                        <= (MAX_OTHER_HAND_OUTS + (factor - 1) * HAND_OUTS_PER_PARTITION) * countTurnsPerRound(queue)
+                                        <= (MAX_OTHER_HAND_OUTS + (factor - 1) * HAND_OUTS_PER_PARTITION)
+                                                * countTurnsPerRound(queue)
                                 || waitNanos <= MAX_WAIT_NANOS + factor * computePermitIntervalNanos(queue),
                         "queue=%s starves in shard=%s: it has had ready tasks and no lease for %s ms, in which %s received %s tasks, the last from queue=%s",
                         queue.getName(),
@@ -106,7 +107,8 @@ final class NoStarvedQueue implements Invariant {
     /** Beside a higher priority, a queue has only a share of its turns. */
     private int countTurnsPerRound(QueueDescriptor queue) {
         int priority = queue.getSettings().getPriority();
-        return state.queuesByName.values().stream().anyMatch(other -> other.getSettings().getPriority() > priority)
+        return state.queuesByName.values().stream()
+                        .anyMatch(other -> other.getSettings().getPriority() > priority)
                 ? PriorityShare.TURNS_PER_ROUND
                 : 1;
     }

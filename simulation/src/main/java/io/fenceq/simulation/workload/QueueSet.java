@@ -75,7 +75,8 @@ final class QueueSet {
                         .setMaxAttempts(scheduler.drawElement(List.of(0, 0, 1, 3)))
                         .setDeadLetter(scheduler.drawChance(0.3))
                         .setRetryInitialMillis(scheduler.drawElement(List.of(1L, 50L)))
-                        .setRetryMaxMillis(500).setPriority(drawPriority())
+                        .setRetryMaxMillis(500)
+                        .setPriority(drawPriority())
                         .setTaskKeyRetentionMillis(scheduler.drawElement(List.of(10_000L, 86_400_000L, -1L))))
                 .build();
     }

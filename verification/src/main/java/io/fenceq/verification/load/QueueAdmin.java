@@ -42,7 +42,8 @@ final class QueueAdmin {
                     .setSettings(QueueSettings.newBuilder()
                             .setLeaseMillis(queues.leaseMillis())
                             .setDeadLetter(context.workload().hasOperator() && Operator.isDeadLettering(index)));
-            request.getSettingsBuilder().setPriority(index % context.workload().scheduling().priorityCount());
+            request.getSettingsBuilder()
+                    .setPriority(index % context.workload().scheduling().priorityCount());
             if (queues.taskKeyRetentionMillis() > 0) {
                 request.getSettingsBuilder().setTaskKeyRetentionMillis(queues.taskKeyRetentionMillis());
             }

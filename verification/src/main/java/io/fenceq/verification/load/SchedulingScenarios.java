@@ -1,13 +1,13 @@
 package io.fenceq.verification.load;
 
-import static io.fenceq.verification.history.ViolationType.REORDERED_TASK;
-import io.fenceq.protocol.v1.QueueSettings;
 import static io.fenceq.verification.history.ViolationType.MISSED_TURN;
+import static io.fenceq.verification.history.ViolationType.REORDERED_TASK;
 import static io.fenceq.verification.history.ViolationType.WRONG_STATUS;
 import static io.fenceq.verification.load.ScenarioQueue.checkEqual;
 
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,9 +1,9 @@
 package io.fenceq.core.gateway.dispatch;
 
-import io.fenceq.core.common.PriorityShare;
-import io.fenceq.core.common.PriorityLevels;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.core.common.PriorityLevels;
+import io.fenceq.core.common.PriorityShare;
 import io.fenceq.core.gateway.routing.OwnerLink;
 import io.fenceq.core.proto.Announcement;
 import io.fenceq.core.proto.CreditOffer;
@@ -282,7 +282,8 @@ public final class WorkerPool {
 
     private OwnerCredits chooseAnnouncingOwner() {
         boolean isFairTurn = (answerCount + 1) % PULLS_PER_FAIR_TURN == 0 || preferredOwners.isEmpty();
-        OwnerCredits owner = (isFairTurn ? announcingOwners : preferredOwners).iterator().next();
+        OwnerCredits owner =
+                (isFairTurn ? announcingOwners : preferredOwners).iterator().next();
         if (owner.priority < priorityOwners.getMaxPriority()) {
             boolean isPriorityTurn = priorityShare.isPriorityTurn();
             priorityShare.recordTurn(isPriorityTurn);

@@ -1,6 +1,5 @@
 package io.fenceq.core.gateway.request;
 
-import io.fenceq.core.format.Priorities;
 import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_KEY_BYTES;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_NAME_LENGTH;
@@ -32,6 +31,7 @@ import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.HistoryRows;
+import io.fenceq.core.format.Priorities;
 import io.fenceq.core.monitoring.ActivityHistory;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Enqueues;

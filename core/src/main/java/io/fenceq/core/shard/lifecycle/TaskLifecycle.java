@@ -380,13 +380,15 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     /** Requires what a new task of {@code key} in {@code partition} changes: the current task, which may inherit its priority. */
     public static void requireAppend(Operation operation, QueuePartition partition, KeyRow key) {
-        if (partition.getSettings().getPriority() > 0 && key.hasCurrentTask()) operation.requireTask(key.getCurrentTask());
+        if (partition.getSettings().getPriority() > 0 && key.hasCurrentTask())
+            operation.requireTask(key.getCurrentTask());
     }
 
     @Override
     public boolean requireAppend(Operation operation, TaskRow task) {
         if (!requireKey(operation, task)) return false;
-        if (task.hasOrderingKey()) requireAppend(operation, partitions.getPartition(task), operation.requireKeyOf(task));
+        if (task.hasOrderingKey())
+            requireAppend(operation, partitions.getPartition(task), operation.requireKeyOf(task));
         return !operation.isWaiting();
     }
 

@@ -18,6 +18,8 @@ final class InheritingTasks {
 
     /** Returns the priority of the first task that is not taken, or an upper bound while that is not in memory. */
     int getPriority() {
-        return index.isEmpty() ? 0 : Priorities.fromRank(index.getEntries().getMinPosition().dueMillis());
+        return index.isEmpty()
+                ? 0
+                : Priorities.fromRank(index.getEntries().getMinPosition().dueMillis());
     }
 }

@@ -157,7 +157,9 @@ public final class ReadyTasks {
 
     /** Lets a ready task inherit {@code priority}, unless it has as high a one. */
     public void raisePriority(TaskRow task, int priority) {
-        if (priority <= Math.max(task.record.inheritedPriority, partition.getSettings().getPriority())) return;
+        if (priority
+                <= Math.max(
+                        task.record.inheritedPriority, partition.getSettings().getPriority())) return;
         task.markChanged();
         partition.markChanged();
         removeTask(task);
@@ -201,7 +203,8 @@ public final class ReadyTasks {
     void encode(PartitionRecord.Builder record) {
         checkState(allTasks.countTasks() == countTasks(), "queueId=%s has a wrong ready index", partition.getQueueId());
         record.setMinReadyTaskId(allTasks.findMinPosition().taskId());
-        if (countInheritingTasks() > 0) record.setInheritingTasks(getInheritingTasks().index.encode());
+        if (countInheritingTasks() > 0)
+            record.setInheritingTasks(getInheritingTasks().index.encode());
         if (fairTasks != null && countFairTasks() > 0) record.setFairTasks(fairTasks.encode());
     }
 

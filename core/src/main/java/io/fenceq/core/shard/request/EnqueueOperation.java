@@ -1,6 +1,5 @@
 package io.fenceq.core.shard.request;
 
-import io.fenceq.core.shard.lifecycle.TaskLifecycle;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
 import static io.fenceq.core.common.Context.MILLISECOND;
@@ -17,6 +16,7 @@ import io.fenceq.core.proto.DeduplicationRecord;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.lifecycle.TaskLifecycle;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.DeduplicationRow;
 import io.fenceq.core.shard.row.TaskRow;

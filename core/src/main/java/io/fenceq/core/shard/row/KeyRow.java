@@ -185,7 +185,8 @@ public final class KeyRow extends DigestRow {
 
     @Override
     public int countVariableBytes() {
-        return (int) Math.min(successorCount, getStoredSuccessorLimit()) * RecordCopies.MAX_COPY_BYTES + (successorPriorities == null ? 0 : successorPriorities.estimateEncodedBytes());
+        return (int) Math.min(successorCount, getStoredSuccessorLimit()) * RecordCopies.MAX_COPY_BYTES
+                + (successorPriorities == null ? 0 : successorPriorities.estimateEncodedBytes());
     }
 
     @Override

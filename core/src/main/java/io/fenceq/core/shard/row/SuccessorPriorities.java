@@ -36,6 +36,9 @@ final class SuccessorPriorities {
     void writeTo(FieldWriter output) {
         countsByPriority.forEach((priority, count) -> output.writeMessage(
                 KeyRecord.SUCCESSOR_PRIORITIES_FIELD_NUMBER,
-                PriorityCount.newBuilder().setPriority(priority).setTaskCount(count).build()));
+                PriorityCount.newBuilder()
+                        .setPriority(priority)
+                        .setTaskCount(count)
+                        .build()));
     }
 }

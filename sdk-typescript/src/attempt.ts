@@ -4,7 +4,7 @@ import { COMPLETION, convertHandlerError, createFailure, createRelease, MAX_ERRO
 import type { Outcome } from "./outcome.js";
 import type { ExtendLeaseResponse, LeasedTask, Problem, Request, Response } from "./protocol.js";
 import { Task, type TaskHandler } from "./task.js";
-import { copyContent, type StepRequest } from "./task-request.js";
+import { copyContent, copyPayload, type StepRequest } from "./task-request.js";
 import { getTimeMillis, schedule } from "./time.js";
 import type { WorkerSession } from "./worker-session.js";
 import type { WorkerStream } from "./worker-stream.js";
@@ -34,7 +34,7 @@ export class Attempt {
   private outcome = COMPLETION;
   /** The outcome of a handler that returns normally. */
   private completion = COMPLETION;
-  private nextStepBytes = 0;
+  private completionBytes = 0;
   /** The try in flight or awaiting its retry. The response to any other changes nothing. */
   private currentCall?: Exchange;
   private retryCount = 0;
@@ -92,10 +92,21 @@ export class Attempt {
   }
 
   setNextStep(queue: string, step: StepRequest): void {
-    if (this.completion !== COMPLETION) throw new Error(`${this.key} already has a next step`);
+    this.checkPlainCompletion();
     const nextStep = { queue, headers: new Map<string, string>(), delayMillis: 0 };
-    this.nextStepBytes = copyContent(step, nextStep);
+    this.completionBytes = copyContent(step, nextStep);
     this.completion = (receipt) => ({ id: 0, completeTask: { receipt, nextStep } });
+  }
+
+  setResult(value: Uint8Array | string): void {
+    this.checkPlainCompletion();
+    const result = copyPayload(value);
+    this.completionBytes = result.length;
+    this.completion = (receipt) => ({ id: 0, completeTask: { receipt, nextStep: undefined, result } });
+  }
+
+  private checkPlainCompletion(): void {
+    if (this.completion !== COMPLETION) throw new Error(`${this.key} already has a next step or a result`);
   }
 
   /** Returns an attempt whose handler has not started. */
@@ -240,7 +251,7 @@ export class Attempt {
     let sentMillis = 0;
     const call: Exchange = {
       request,
-      byteCount: this.receipt.length + REQUEST_OVERHEAD_BYTES + (request.completeTask ? this.nextStepBytes : 0),
+      byteCount: this.receipt.length + REQUEST_OVERHEAD_BYTES + (request.completeTask ? this.completionBytes : 0),
       deadlineMillis: Infinity,
       confirmSend: (nowMillis) => {
         sentMillis = nowMillis;
@@ -277,8 +288,9 @@ export class Attempt {
       this.scheduleRetry(call, () => this.sendExtension());
     } else if (!problem || problem.retryable) {
       this.scheduleRetry(call, () => this.send(call.request));
-    } else if (call.request.completeTask?.nextStep && problem.code !== "STALE_ATTEMPT") {
-      const error = `the next step was refused: ${problem.code}: ${problem.detail}`;
+    } else if (call.request.completeTask && this.completion !== COMPLETION && problem.code !== "STALE_ATTEMPT") {
+      const subject = call.request.completeTask.nextStep ? "next step" : "result";
+      const error = `the ${subject} was refused: ${problem.code}: ${problem.detail}`;
       this.session.warn(`${this.key} failed, because ${error}`);
       this.report(createFailure(error));
     } else {

@@ -85,6 +85,19 @@ export class FenceqClient {
     return this.call("getTask", { queue, taskKey, orderingKey });
   }
 
+  /**
+   * Like `getTask`, but first waits until the task is completed, cancelled or dead-lettered, or until `waitMillis`, at
+   * most 60,000, have passed. The status has the task's result if the token has the action read-payload.
+   */
+  waitForTask(
+    queue: string,
+    taskKey: string,
+    orderingKey: string | undefined,
+    waitMillis: number,
+  ): Promise<TaskStatus> {
+    return this.call("getTask", { queue, taskKey, orderingKey, waitMillis });
+  }
+
   /** Runs any operation of the API, with retries. An enqueue made this way is not ordered with other calls. */
   async call<Name extends Operation>(
     operation: Name,

@@ -15,5 +15,5 @@ export function createProblemResponse(code: ErrorCode, detail: string): Response
 
 /** Returns the argument of a query that can wait. It changes nothing, so a repeat can wait for the remaining time. */
 export function findWaitingQuery(request: Request): { waitMillis?: number } | undefined {
-  return request.listEvents;
+  return request.listEvents ?? request.getTask;
 }

@@ -156,7 +156,7 @@ export function toEpochMillis(name: string, time: unknown): number {
   return time.getTime();
 }
 
-function copyPayload(payload: unknown): Buffer {
+export function copyPayload(payload: unknown): Buffer {
   if (typeof payload === "string") return Buffer.from(payload);
   if (ArrayBuffer.isView(payload))
     return Buffer.from(new Uint8Array(payload.buffer, payload.byteOffset, payload.byteLength));

@@ -6,8 +6,9 @@ import { filterTraceContext, type TraceContext } from "./trace-context.js";
 /** A normal return completes the task; an exception or a rejection schedules a retry. */
 export type TaskHandler = (task: Task) => unknown;
 
-interface NextStepReceiver {
+interface CompletionReceiver {
   setNextStep(queue: string, step: StepRequest): void;
+  setResult(result: Uint8Array | string): void;
 }
 
 /** One attempt of a task, as its handler sees it. */
@@ -29,9 +30,9 @@ export class Task {
   /** Starts at 1. See `continueWith`. */
   readonly step: number;
   readonly #cancellation: AbortController;
-  readonly #attempt: NextStepReceiver;
+  readonly #attempt: CompletionReceiver;
 
-  constructor(task: LeasedTask, cancellation: AbortController, attempt: NextStepReceiver) {
+  constructor(task: LeasedTask, cancellation: AbortController, attempt: CompletionReceiver) {
     this.queue = task.queue;
     this.taskKey = task.taskKey;
     this.orderingKey = task.orderingKey;
@@ -54,6 +55,14 @@ export class Task {
   continueWith(queue: string, step: StepRequest): void {
     checkFieldNames(step, STEP_FIELDS);
     this.#attempt.setNextStep(queue, { traceContext: this.traceContext, ...step });
+  }
+
+  /**
+   * If the handler then returns normally, the task is completed with `result`, which `waitForTask` returns. An attempt
+   * has one result or one next step. It fails if the result exceeds 4 KiB.
+   */
+  setResult(result: Uint8Array | string): void {
+    this.#attempt.setResult(result);
   }
 
   /** Aborted when the handler should stop: the lease is lost, the attempt timed out, or the worker was aborted. */

@@ -202,6 +202,17 @@ class ApiCommandTest {
     }
 
     @Test
+    void waitsForResult() throws Exception {
+        runSuccessfully("queue create quotes --group quotes");
+        runSuccessfully("task enqueue quotes quote-1 --payload x");
+        assertEquals(
+                "ready",
+                readJson("task show quotes quote-1 --wait 50ms").get("state").asText());
+        runSuccessfully("task complete " + leaseTask("quotes") + " --result approved");
+        assertTrue(runSuccessfully("task show quotes quote-1 --wait 60s").contains("approved"));
+    }
+
+    @Test
     void sharesRateLimitBetweenQueues() throws Exception {
         assertEquals(
                 3,

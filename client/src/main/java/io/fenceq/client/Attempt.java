@@ -253,8 +253,11 @@ final class Attempt {
             scheduleRetry(call, this::sendExtension);
         } else if (problem.getRetryable() || !response.hasProblem()) {
             scheduleRetry(call, () -> send(call.request));
-        } else if (call.request.getCompleteTask().hasNextStep() && problem.getCode() != ErrorCode.STALE_ATTEMPT) {
-            String error = "the next step was refused: " + problem.getCode() + ": " + problem.getDetail();
+        } else if ((call.request.getCompleteTask().hasNextStep()
+                        || call.request.getCompleteTask().hasResult())
+                && problem.getCode() != ErrorCode.STALE_ATTEMPT) {
+            String error = (call.request.getCompleteTask().hasNextStep() ? "the next step" : "the result")
+                    + " was refused: " + problem.getCode() + ": " + problem.getDetail();
             logger.warn("{} failed, because {}", id, error);
             report(Request.newBuilder().setFailTask(FailTaskRequest.newBuilder().setError(error)));
         } else {

@@ -14,6 +14,7 @@ import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -138,8 +139,17 @@ public final class FenceqClient implements AutoCloseable {
 
     /** {@code orderingKey} is needed to find a keyed task in a queue with several partitions. */
     public TaskStatus getTask(String queue, String taskKey, @Nullable String orderingKey) {
+        return waitForTask(queue, taskKey, orderingKey, Duration.ZERO);
+    }
+
+    /**
+     * Like {@link #getTask}, but first waits until the task is completed, cancelled or dead-lettered, or until {@code wait},
+     * at most 60 s, has passed. The status has the task's result if the token has the action read-payload.
+     */
+    public TaskStatus waitForTask(String queue, String taskKey, @Nullable String orderingKey, Duration wait) {
         GetTaskRequest.Builder request =
                 GetTaskRequest.newBuilder().setQueue(queue).setTaskKey(taskKey);
+        if (!wait.isZero()) request.setWaitMillis(wait.toMillis());
         if (orderingKey != null) request.setOrderingKey(orderingKey);
         return call(Request.newBuilder().setGetTask(request)).getGetTask();
     }

@@ -1,6 +1,7 @@
 package io.fenceq.client;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.protocol.IdempotencyKeys;
@@ -21,6 +22,7 @@ public final class Task {
     private final CompletableFuture<@Nullable Void> cancellation = new CompletableFuture<>();
 
     private volatile @Nullable NextStep nextStep;
+    private volatile @Nullable ByteString result;
 
     Task(LeasedTask task) {
         this.task = task;
@@ -101,11 +103,25 @@ public final class Task {
         nextStep = requested;
     }
 
+    /**
+     * If the handler then returns normally, the task is completed with {@code result}, which {@link FenceqClient#waitForTask}
+     * returns. The attempt fails if the result exceeds 4 KiB, or if it also has a next step.
+     */
+    public void setResult(ByteString result) {
+        this.result = requireNonNull(result, "result");
+    }
+
+    /** Encodes {@code result} as UTF-8. */
+    public void setResult(String result) {
+        setResult(ByteString.copyFromUtf8(result));
+    }
+
     CompleteTaskRequest.Builder createCompletion() {
+        var completion = CompleteTaskRequest.newBuilder();
         NextStep step = nextStep;
-        return step == null
-                ? CompleteTaskRequest.newBuilder()
-                : CompleteTaskRequest.newBuilder().setNextStep(step);
+        if (step != null) completion.setNextStep(step);
+        ByteString resultBytes = result;
+        return resultBytes == null ? completion : completion.setResult(resultBytes);
     }
 
     /** Whether the handler should stop: the lease is lost, the attempt timed out, or the worker was aborted. */

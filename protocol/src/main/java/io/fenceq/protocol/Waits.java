@@ -12,11 +12,14 @@ public final class Waits {
 
     /** Returns 0 for any other request. */
     public static long getWaitMillis(RequestOrBuilder request) {
-        return request.getListEvents().getWaitMillis();
+        return request.hasGetTask()
+                ? request.getGetTask().getWaitMillis()
+                : request.getListEvents().getWaitMillis();
     }
 
     /** {@code request} is a query that can wait. */
     public static void setWaitMillis(Request.Builder request, long waitMillis) {
-        request.getListEventsBuilder().setWaitMillis(waitMillis);
+        if (request.hasGetTask()) request.getGetTaskBuilder().setWaitMillis(waitMillis);
+        else request.getListEventsBuilder().setWaitMillis(waitMillis);
     }
 }

@@ -167,8 +167,9 @@ public final class GatewayAccess {
         private void respond(Response result) {
             isEnded = true;
             // A poll can wait for longer than its token is valid. Other responses must still tell what was applied.
-            Problem revocation =
-                    result.hasLeaseTasks() || result.hasListEvents() ? accessControl.findRevocation(principal) : null;
+            Problem revocation = result.hasLeaseTasks() || result.hasListEvents() || result.hasGetTask()
+                    ? accessControl.findRevocation(principal)
+                    : null;
             // A repeat of a request ID returns leases that the worker may already hold.
             if (revocation != null
                     && request != null

@@ -48,7 +48,8 @@ public final class JsonReader {
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
     /** Errors never show the values of these fields. */
-    private static final Set<String> CONFIDENTIAL_NAMES = Set.of("payload", "payloadBase64", "headers", "receipt");
+    private static final Set<String> CONFIDENTIAL_NAMES =
+            Set.of("payload", "payloadBase64", "result", "resultBase64", "headers", "receipt");
 
     private static final Map<Descriptor, Map<String, JsonField>> FIELDS_BY_TYPE = new ConcurrentHashMap<>();
 

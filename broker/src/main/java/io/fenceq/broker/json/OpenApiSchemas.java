@@ -94,9 +94,11 @@ final class OpenApiSchemas {
             if (field.getType() == FieldDescriptor.Type.BYTES) {
                 String base64Name = name + JsonNames.BASE64_SUFFIX;
                 properties.putObject(base64Name).put("type", "string").put("contentEncoding", "base64");
-                ArrayNode forms = schema.putArray("oneOf");
-                forms.addObject().putArray("required").add(name);
-                forms.addObject().putArray("required").add(base64Name);
+                if (isInput ? isRequiredInput(field) : !field.hasPresence()) {
+                    ArrayNode forms = schema.putArray("oneOf");
+                    forms.addObject().putArray("required").add(name);
+                    forms.addObject().putArray("required").add(base64Name);
+                }
             } else if (isInput ? isRequiredInput(field) : !field.hasPresence() || isNullable) {
                 schema.withArrayProperty("required").add(name);
             }

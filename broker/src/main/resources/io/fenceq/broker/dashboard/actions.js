@@ -69,6 +69,9 @@ export function createTaskButtons(task) {
   const hasPayload = !isFinished(task);
   return [
     isActionAllowed("read-payload") && hasPayload && createButton("Show payload", () => confirmPayloadRead(task)),
+    isActionAllowed("read-payload") &&
+      task.resultSize !== undefined &&
+      createButton("Show result", () => showResult(task)),
     isActionAllowed("administer") &&
       repairs.map((action) =>
         createButton(REPAIR_LABELS[action], () => confirmRepair(action, task), getVariant(action)),
@@ -185,28 +188,43 @@ async function countSuccessors({ queue, orderingKey, taskId }) {
   return { count: successorIds.size, maxSuccessorId: [taskId, ...successorIds].at(-1) };
 }
 
-/** Each read is audited, so the payload is fetched once, into a dialog that no refresh touches. */
+/** Each read is audited, so the content is fetched once, into a dialog that no refresh touches. */
+async function showAuditedContent(title, task, fetchContent) {
+  const output = createElement("div.payload", "Loading…");
+  const actions = createElement("div.actions", createButton("Close", closeDialogs));
+  showDialog(createElement("section", createElement("h2", title), describeTask(task), output, actions));
+  try {
+    output.replaceChildren(...(await fetchContent(["queues", task.queue, "tasks", task.taskKey])));
+  } catch (failure) {
+    output.replaceChildren(createUserText(formatFailure(failure)));
+  }
+}
+
+function describeBytes(text, base64Text) {
+  return [
+    createElement("h3", base64Text === undefined ? "Text" : "Binary, in Base64"),
+    createElement("pre", createUserText(base64Text ?? text)),
+  ];
+}
+
+function showResult(task) {
+  showAuditedContent("Result", task, async (segments) => {
+    const { result, resultBase64 } = await fetchResource(segments, { partition: task.partition });
+    return describeBytes(result ?? "The token does not cover the queue of the last step.", resultBase64);
+  });
+}
+
 function confirmPayloadRead(task) {
-  const showPayload = async ({ reason }) => {
-    const output = createElement("div.payload", "Loading…");
-    const actions = createElement("div.actions", createButton("Close", closeDialogs));
-    showDialog(createElement("section", createElement("h2", "Payload"), describeTask(task), output, actions));
-    try {
-      const segments = ["queues", task.queue, "tasks", task.taskKey, "payload"];
-      const { payload, payloadBase64, headers } = await fetchResource(segments, {
-        orderingKey: task.orderingKey,
-        reason,
-      });
-      output.replaceChildren(
-        createElement("h3", payloadBase64 === undefined ? "Text" : "Binary, in Base64"),
-        createElement("pre", createUserText(payloadBase64 ?? payload)),
+  const showPayload = ({ reason }) =>
+    showAuditedContent("Payload", task, async (segments) => {
+      const query = { orderingKey: task.orderingKey, reason };
+      const { payload, payloadBase64, headers } = await fetchResource([...segments, "payload"], query);
+      return [
+        ...describeBytes(payload, payloadBase64),
         createElement("h3", "Headers"),
         createElement("pre", createUserText(formatEntries(headers) || "none")),
-      );
-    } catch (failure) {
-      output.replaceChildren(createUserText(formatFailure(failure)));
-    }
-  };
+      ];
+    });
   showConfirmation(
     "Show the payload?",
     [describeTask(task), createReasonInput("the audit record")],

@@ -24,7 +24,7 @@ function getReadableName({ queue, taskKey }, foundTaskKey) {
 export async function fetchTask({ queue = "", taskKey = "", orderingKey, partition, taskId }) {
   const task = await (orderingKey === undefined && partition === undefined
     ? findOnlyTask(queue, taskKey)
-    : fetchResource(["queues", queue, "tasks", taskKey], { orderingKey, partition }));
+    : fetchResource(["queues", queue, "tasks", taskKey], { orderingKey, partition, omitResult: true }));
   // A finished task does not retain its ordering key, and each later step has another ID.
   const hasOtherKey = orderingKey !== undefined && !isFinished(task) && task.orderingKey !== orderingKey;
   const hasOtherId = taskId !== undefined && task.step === undefined && task.taskId !== taskId;

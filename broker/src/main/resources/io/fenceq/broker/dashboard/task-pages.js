@@ -201,6 +201,7 @@ export async function renderTask(parameters) {
     "Inherited priority": task.inheritedPriority && String(task.inheritedPriority),
     Attempts: String(task.attempt),
     Failures: String(task.failureCount),
+    Result: task.resultSize !== undefined && `${formatCount(task.resultSize)} bytes`,
     Enqueued: task.enqueuedAt && formatTime(task.enqueuedAt),
     "Scheduled for": task.scheduleAt && formatTime(task.scheduleAt),
     [task.state === "leased" ? "Lease ends in" : "Due in"]:

@@ -1,5 +1,6 @@
 package io.fenceq.cli.api;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.cli.output.Durations;
 import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.TaskView;
@@ -87,12 +88,17 @@ final class LeaseCommands {
         @Nullable
         String nextQueue;
 
+        @Option(names = "--result", paramLabel = "TEXT", description = "At most 4 KiB, which 'task show' returns.")
+        @Nullable
+        String result;
+
         @Mixin
         ContentOptions content = new ContentOptions();
 
         @Override
         ExitStatus runCommand() throws IOException {
             var completion = CompleteTaskRequest.newBuilder().setReceipt(receipt);
+            if (result != null) completion.setResult(ByteString.copyFromUtf8(result));
             if (nextQueue != null) {
                 completion
                         .getNextStepBuilder()

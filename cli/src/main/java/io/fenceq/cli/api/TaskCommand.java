@@ -1,5 +1,6 @@
 package io.fenceq.cli.api;
 
+import io.fenceq.cli.output.Durations;
 import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.TaskView;
 import io.fenceq.protocol.TaskStates;
@@ -46,7 +47,14 @@ public final class TaskCommand {
     static final String ORDERING_KEY_HELP = "Needed to find a keyed task in a queue with several partitions.";
 
     static TaskStatus fetchTask(ApiCommand command, String queue, String taskKey, @Nullable String orderingKey) {
-        var query = GetTaskRequest.newBuilder().setQueue(queue).setTaskKey(taskKey);
+        return fetchTask(
+                command,
+                GetTaskRequest.newBuilder().setQueue(queue).setTaskKey(taskKey).setOmitResult(true),
+                orderingKey);
+    }
+
+    private static TaskStatus fetchTask(
+            ApiCommand command, GetTaskRequest.Builder query, @Nullable String orderingKey) {
         if (orderingKey != null) query.setOrderingKey(orderingKey);
         return command.sendRequest(Request.newBuilder().setGetTask(query)).getGetTask();
     }
@@ -127,11 +135,22 @@ public final class TaskCommand {
         }
     }
 
-    @Command(name = "show", description = "Show a task's state and its history of attempts.")
+    @Command(name = "show", description = "Show a task's state, result and history of attempts.")
     static final class ShowCommand extends NamedTaskCommand {
+        @Option(
+                names = "--wait",
+                paramLabel = "DURATION",
+                converter = Durations.class,
+                description = "First wait up to 60s until the task is completed, cancelled or dead-lettered.")
+        long waitMillis;
+
         @Override
         ExitStatus runCommand() {
-            return printResult(fetchTask(this, queue, taskKey, orderingKey), TaskView::printTask);
+            var query = GetTaskRequest.newBuilder()
+                    .setQueue(queue)
+                    .setTaskKey(taskKey)
+                    .setWaitMillis(waitMillis);
+            return printResult(fetchTask(this, query, orderingKey), TaskView::printTask);
         }
     }
 

@@ -66,6 +66,12 @@ public final class TaskView {
                 .addRow("Enqueued", task.hasEnqueuedAt() ? Instant.ofEpochMilli(task.getEnqueuedAt()) : "")
                 .addRow("Attempts", task.getAttempt() + ", of which " + task.getFailureCount() + " count as failures");
         if (task.hasInheritedPriority()) table.addRow("Inherited priority", task.getInheritedPriority());
+        if (task.hasResultSize())
+            table.addRow(
+                    "Result",
+                    task.hasResult()
+                            ? formatBytes(task.getResult())
+                            : task.getResultSize() + " bytes (needs read-payload)");
         if (task.hasFairnessKey()) table.addRow("Fairness key", task.getFairnessKey());
         table.printTo(output);
         printHistory(output, task);
@@ -107,8 +113,12 @@ public final class TaskView {
     }
 
     private static void addBody(Table table, ByteString payload, Map<String, String> headers) {
-        table.addRow("Payload", payload.isValidUtf8() ? payload.toStringUtf8() : "(binary; use --json)");
+        table.addRow("Payload", formatBytes(payload));
         headers.forEach((name, value) -> table.addRow("Header", name + "=" + value));
+    }
+
+    private static String formatBytes(ByteString bytes) {
+        return bytes.isValidUtf8() ? bytes.toStringUtf8() : "(binary; use --json)";
     }
 
     public static void printRefusals(PrintWriter output, List<RepairResult> results) {

@@ -228,6 +228,14 @@ public final class Permissions {
         return narrowed.build();
     }
 
+    /** A result is guarded like a payload. */
+    public static Request narrowTaskQuery(Principal principal, Request request) {
+        if (principal.actions().contains(Action.READ_PAYLOAD)) return request;
+        return request.toBuilder()
+                .setGetTask(request.getGetTask().toBuilder().setOmitResult(true))
+                .build();
+    }
+
     private static String narrowPrefix(Principal principal, String prefix) {
         if (principal.canReach(Selectors.forPrefix(prefix))) return prefix;
         List<String> selectors = principal.selectors().stream()

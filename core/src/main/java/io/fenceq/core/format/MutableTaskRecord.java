@@ -67,6 +67,7 @@ public final class MutableTaskRecord {
     public int unconfirmedAttemptCount;
     public boolean isUnconfirmed;
     public boolean isPurged;
+    public @Nullable ByteString result;
     public final EventHistory history = new EventHistory();
 
     public MutableTaskRecord() {}
@@ -109,6 +110,7 @@ public final class MutableTaskRecord {
         unconfirmedAttemptCount = record.getUnconfirmedAttemptCount();
         isUnconfirmed = record.getIsUnconfirmed();
         isPurged = record.getIsPurged();
+        result = record.hasResult() ? record.getResult() : null;
         record.getHistoryList().forEach(history::addEvent);
     }
 
@@ -236,6 +238,10 @@ public final class MutableTaskRecord {
         for (int i = 0; i < extensionIds.size(); i++)
             output.writePresentFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));
         output.writeVarint(TaskRecord.STATE_CHANGE_ID_FIELD_NUMBER, stateChangeId);
+        if (result != null) {
+            output.writeLength(TaskRecord.RESULT_FIELD_NUMBER, result.size());
+            output.writeRawBytes(result);
+        }
     }
 
     private void writeOrderingKey(FieldWriter output) {

@@ -136,6 +136,12 @@ public final class Gateway implements Role {
             int index = Math.floorMod(requestId.hashCode(), identity.gateways.size());
             if (index != identity.index) return forwardPoll(identity.gateways.get(index), principal, request, callback);
         }
+        if (request.hasGetTask() && !principal.isAnonymous()) {
+            return admitRequest(principal, Permissions.narrowTaskQuery(principal, request), caller, response -> {
+                if (response.getGetTask().hasResult()) auditListener.onOperatorAction(principal, request, response);
+                callback.accept(response);
+            });
+        }
         if (!Permissions.isOperatorAction(request)) {
             return admitRequest(principal, Permissions.narrowListing(principal, request), caller, callback);
         }
@@ -255,7 +261,12 @@ public final class Gateway implements Role {
             case ENQUEUE_TASK -> taskRequests.enqueueTask(call, request);
             case GET_TASK -> {
                 var query = request.getGetTask();
-                taskRequests.routeByKey(call, request, query.getQueue(), query.getOrderingKey(), query.getTaskKey());
+                taskRequests.routeByKey(
+                        waitingCalls.addWait(call, request),
+                        request,
+                        query.getQueue(),
+                        query.getOrderingKey(),
+                        query.getTaskKey());
             }
             case REPAIR_TASK -> {
                 var repair = request.getRepairTask();

@@ -55,6 +55,16 @@ public final class CallerChecks {
                 && operation.shard.context.getWallMillis() - finishMillis <= MAX_RECEIPT_DELAY_MILLIS;
     }
 
+    public static boolean coversLastStep(RequestOperation operation, TaskRow task, QueuePartition origin) {
+        List<Continuation> steps = task.record.continuations;
+        return !operation.request.hasCaller()
+                || canReach(
+                        operation,
+                        steps.isEmpty()
+                                ? origin.getQueueName()
+                                : steps.get(steps.size() - 1).getQueue());
+    }
+
     /** Returns {@code status} without the actors and details of the events of steps beyond the caller's scope. */
     public static TaskStatus hideForeignSteps(
             RequestOperation operation, TaskRow task, QueuePartition origin, TaskStatus status) {

@@ -98,6 +98,7 @@ public final class TaskViews {
             status.setRemainingMillis(Math.max(0, record.deadlineMillis - shard.tenure.getShardTimeMillis()));
         }
         if (task.isScheduled()) status.setScheduleAt(task.getWallDueMillis());
+        if (record.result != null) status.setResultSize(record.result.size());
         if (record.getStep() > 1) status.setStep(record.getStep());
         if (record.originQueueId != 0)
             status.setQueue(shard.getPartition(task).getQueueName()).setTaskKey(shard.partitions.formatTaskKey(task));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.protocol.v1.CompleteTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.RepairTaskRequest;
@@ -176,7 +177,12 @@ final class FencedAttempts implements Invariant {
         TaskRecord before = requireNonNull(task).record;
         return response -> {
             if (response.hasProblem()) {
-                checkRejection(report, task, response.getProblem().getCode());
+                CompleteTaskRequest completion = request.getCompleteTask();
+                boolean hasOtherResult = completion.hasResult()
+                        && task.record.getState() == TaskState.COMPLETED
+                        && !(task.record.hasResult() && task.record.getResult().equals(completion.getResult()));
+                ErrorCode code = response.getProblem().getCode();
+                if (!hasOtherResult || code != ErrorCode.STALE_ATTEMPT) checkRejection(report, task, code);
             } else {
                 checkAcceptance(report, task, before);
             }

@@ -48,6 +48,7 @@ final class Operator {
         operations.add(request -> request.getGetQueueBuilder().setQueue(drawQueue()));
         List<Consumer<Request.Builder>> optional = List.of(
                 this::getTask,
+                this::waitForTask,
                 this::repeatEnqueue,
                 this::useTransientQueue,
                 this::useTransientQueue,
@@ -138,6 +139,12 @@ final class Operator {
         GetTaskRequest.Builder query =
                 request.getGetTaskBuilder().setQueue(task.getQueue()).setTaskKey(task.getTaskKey());
         if (task.hasOrderingKey()) query.setOrderingKey(task.getOrderingKey());
+    }
+
+    private void waitForTask(Request.Builder request) {
+        getTask(request);
+        if (request.hasGetTask())
+            request.getGetTaskBuilder().setWaitMillis(scheduler.drawElement(List.of(20, 500, 8_000)));
     }
 
     private void getTaskPayload(Request.Builder request) {

@@ -74,6 +74,8 @@ final class PollingApplication {
                                 .setPayload(ByteString.copyFromUtf8("after " + queue))
                                 .putHeaders("origin", "poller")
                                 .setDelayMillis(scheduler.getRandom().nextInt(50));
+                    } else if (scheduler.drawChance(0.3)) {
+                        request.getCompleteTaskBuilder().setResult(ByteString.copyFromUtf8("result " + count));
                     }
                 }
             }

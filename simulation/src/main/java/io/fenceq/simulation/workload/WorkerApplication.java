@@ -136,6 +136,7 @@ final class WorkerApplication {
         if (failure == null) {
             String nextQueue = queueSet.drawNextQueue(task.queue());
             if (nextQueue != null) task.continueWith(nextQueue, StepRequest.of("after " + task));
+            else if (scheduler.drawChance(0.3)) task.setResult(scheduler.drawElement(List.of("", "result of " + task)));
             result.complete(null);
         } else {
             result.completeExceptionally(failure);

@@ -11,18 +11,23 @@ import static io.fenceq.verification.history.ViolationType.WRONG_STATUS;
 import static io.fenceq.verification.load.ScenarioQueue.checkEqual;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.protocol.Waits;
+import io.fenceq.protocol.v1.CompleteTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
-/** The {@link OperatorScenarios scenarios} of next steps and scheduled tasks. */
+/** The {@link OperatorScenarios scenarios} of next steps, results and scheduled tasks. */
 final class FlowScenarios {
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -39,12 +44,7 @@ final class FlowScenarios {
                 .getNextStepBuilder()
                 .setQueue(second.name)
                 .setPayload(ByteString.copyFromUtf8(stepKey));
-        LeasedTask task;
-        do {
-            task = awaitTask(first, "a0");
-            continuation.getCompleteTaskBuilder().setReceipt(task.getReceipt());
-        } while (first.call(continuation, ErrorCode.STALE_ATTEMPT, ErrorCode.STALE_EPOCH)
-                .hasProblem());
+        LeasedTask task = completeStep(first, "a0", continuation.getCompleteTaskBuilder());
 
         LeasedTask step = awaitTask(second, stepKey);
         checkEqual(DUPLICATED_TASK, "the task ID of the next step", task.getTaskId(), step.getTaskId());
@@ -69,6 +69,40 @@ final class FlowScenarios {
         checkEqual(LOST_TASK, "the hand-outs of the next queue", List.of(stepKey), second.drainTaskKeys());
         checkEqual(REORDERED_TASK, "the hand-outs after the last step", List.of("a1"), first.drainTaskKeys());
         second.deleteQueue();
+    }
+
+    static void waitForResult(ScenarioQueue queue) throws InterruptedException {
+        queue.createQueue(3);
+        queue.enqueueTasks(List.of("a0"));
+        Request.Builder query = queue.createTaskQuery("a0");
+        query.getGetTaskBuilder().setWaitMillis(Waits.MAX_WAIT_MILLIS);
+        CompletableFuture<Response> waitResponse = queue.startCall(query);
+        Request.Builder completion = Request.newBuilder();
+        LeasedTask task = completeStep(
+                queue, "a0", completion.getCompleteTaskBuilder().setResult(ByteString.copyFromUtf8("approved")));
+
+        completion
+                .getCompleteTaskBuilder()
+                .setReceipt(task.getReceipt())
+                .setResult(ByteString.copyFromUtf8("declined"));
+        queue.checkRefused(ACCEPTED_STALE_RECEIPT, completion, ErrorCode.STALE_ATTEMPT);
+        TaskStatus awaited = ProblemCaller.waitForResponse(waitResponse).getGetTask();
+        // A fault can make the wait fail, or outlast it.
+        TaskStatus status = awaited.getState() == TaskState.COMPLETED
+                ? awaited
+                : queue.call(query).getGetTask();
+        checkEqual(WRONG_STATUS, "the result", "approved", status.getResult().toStringUtf8());
+    }
+
+    /** Leases the step until {@code completion} succeeds, and returns the attempt that it has ended. */
+    private static LeasedTask completeStep(ScenarioQueue queue, String taskKey, CompleteTaskRequest.Builder completion)
+            throws InterruptedException {
+        while (true) {
+            LeasedTask task = awaitTask(queue, taskKey);
+            var request = Request.newBuilder().setCompleteTask(completion.setReceipt(task.getReceipt()));
+            if (!queue.call(request, ErrorCode.STALE_ATTEMPT, ErrorCode.STALE_EPOCH)
+                    .hasProblem()) return task;
+        }
     }
 
     /** Holds unless a broker's wall clock is a day off. */

@@ -65,6 +65,7 @@ final class OperatorScenarios {
             OperatorScenarios::repeatUndoneChange,
             OperatorScenarios::deduplicateTasks,
             FlowScenarios::continueTask,
+            FlowScenarios::waitForResult,
             FlowScenarios::scheduleTasks,
             SchedulingScenarios::alternateFairnessKeys,
             SchedulingScenarios::inheritPriority,

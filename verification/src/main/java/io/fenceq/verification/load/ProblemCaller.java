@@ -35,8 +35,13 @@ final class ProblemCaller {
     }
 
     Response callAndWait(Request request) throws InterruptedException {
+        return waitForResponse(sendRequest(request));
+    }
+
+    /** {@code response} is from {@link #sendRequest}. */
+    static Response waitForResponse(CompletableFuture<Response> response) throws InterruptedException {
         try {
-            return sendRequest(request).get();
+            return response.get();
         } catch (ExecutionException e) {
             throw new IllegalStateException("sendRequest turns every failure into a response", e);
         }

@@ -22,6 +22,7 @@ import io.fenceq.verification.history.ViolationType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The queue of one run of an {@link OperatorScenarios scenario}, which is its only client. Every call is repeated until it has a
@@ -67,6 +68,11 @@ final class ScenarioQueue {
                     request.getOperationCase() + " got " + response.getProblem().getDetail());
         }
         return response;
+    }
+
+    /** The result can be any problem. */
+    CompletableFuture<Response> startCall(Request.Builder request) {
+        return caller.sendRequest(request.build());
     }
 
     void checkRefused(ViolationType type, Request.Builder request, ErrorCode code) throws InterruptedException {

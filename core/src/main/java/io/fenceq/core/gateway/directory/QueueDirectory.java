@@ -295,7 +295,8 @@ public final class QueueDirectory {
     private void lookUpRoute(String name, List<Waiter> waiters) {
         List<Waiter> laterWaiters = new ArrayList<>();
         waitersByName.put(name, laterWaiters);
-        Call lookUp = waiters.get(0).call.createPart(failure -> {
+        // The first call may wait for a result, but the others must end in the time of a call.
+        Call lookUp = waiters.get(0).call.createPart(context.getNanos() + Call.TIMEOUT_NANOS, failure -> {
             waitersByName.remove(name);
             var problem = failure.getProblem();
             // A look-up changes nothing, so the requests that waited for it were not applied.

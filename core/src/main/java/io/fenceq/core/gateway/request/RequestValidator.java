@@ -65,6 +65,7 @@ public final class RequestValidator {
 
     static final int MAX_PAYLOAD_BYTES = 1 << 20;
     private static final int MAX_MESSAGE_BYTES = 64 << 10;
+    private static final int MAX_RESULT_BYTES = 4 << 10;
     /** Independent of the clock. The owner, which can recognize a repeat, limits a new task's due time further. */
     private static final long MAX_DUE_MILLIS =
             Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
@@ -148,6 +149,9 @@ public final class RequestValidator {
             case COMPLETE_TASK -> {
                 var completion = request.getCompleteTask();
                 checkReceipt(completion.getReceipt());
+                checkSize("result", completion.getResult().size(), MAX_RESULT_BYTES);
+                if (completion.hasResult() && completion.hasNextStep())
+                    throw new InvalidRequestException("result and nextStep exclude each other");
                 if (completion.hasNextStep()) checkNextStep(completion.getNextStep());
             }
             case EXTEND_LEASE -> {
@@ -224,6 +228,7 @@ public final class RequestValidator {
                         ActivityHistory.MAX_SECONDS);
             case GET_TASK -> {
                 var query = request.getGetTask();
+                checkRange("waitMillis", query.getWaitMillis(), 0, MAX_WAIT_MILLIS);
                 checkTaskKeys(query.getQueue(), query.getTaskKey(), query.hasOrderingKey(), query.getOrderingKey());
             }
             case GET_TASK_PAYLOAD -> {

@@ -67,7 +67,12 @@ public final class Call {
 
     /** Returns a call with this call's deadline and an outcome of its own. */
     public Call createPart(Consumer<Response> partCallback) {
-        var part = new Call(principal, deadlineNanos, id, partCallback);
+        return createPart(deadlineNanos, partCallback);
+    }
+
+    /** Like {@link #createPart(Consumer)}, but the part ends by {@code maxDeadlineNanos}. */
+    public Call createPart(long maxDeadlineNanos, Consumer<Response> partCallback) {
+        var part = new Call(principal, Math.min(deadlineNanos, maxDeadlineNanos), id, partCallback);
         part.caller = caller;
         part.selection = selection;
         part.isOverShare = isOverShare;

@@ -13,6 +13,7 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.Waits;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.wire.FieldReader;
 import io.fenceq.protocol.wire.FieldWriter;
@@ -105,6 +106,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         return hasReceivedFrame
                 || (Enqueues.countTasks(request.getRequest()) == 0
                         && !request.getRequest().hasRepairTask()
+                        && Waits.getWaitMillis(request.getRequest()) == 0
                         && !request.getReadFeed().getWaits());
     }
 

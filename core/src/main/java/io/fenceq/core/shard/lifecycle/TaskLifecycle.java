@@ -3,6 +3,7 @@ package io.fenceq.core.shard.lifecycle;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.IndexEntry;
@@ -192,8 +193,9 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.markChanged();
     }
 
-    public void completeAttempt(Operation operation, TaskRow task) {
+    public void completeAttempt(Operation operation, TaskRow task, @Nullable ByteString result) {
         if (!requireKeyRelease(operation, task)) return;
+        task.record.result = result;
         task.record.outcome = Outcome.COMPLETED;
         QueuePartition partition = partitions.getPartition(task);
         partition.lastAttemptNanos = storage.context.getNanos() - task.attemptStartNanos;
@@ -521,6 +523,7 @@ public final class TaskLifecycle implements DeadlineHandler {
             storage.tenure.requestCommit(task.record.bodyBytes);
             releaseKey(task);
             setState(task, TaskState.DEAD_LETTERED, 0);
+            storage.waiters.wakeAfterCommit(task.digest);
             history.addEntry(task);
         } else {
             events.addEvent(task, TaskEvent.Type.BLOCKED, "");
@@ -541,6 +544,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         setState(task, state, getRetentionEndMillis(partitions.getOriginPartition(task)));
         task.body = null;
         history.addEntry(task);
+        storage.waiters.wakeAfterCommit(task.digest);
         task.record.clearUnfinishedFields();
     }
 

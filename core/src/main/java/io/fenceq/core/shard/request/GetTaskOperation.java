@@ -1,6 +1,8 @@
 package io.fenceq.core.shard.request;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.shard.CallerChecks;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.partition.QueuePartition;
@@ -8,9 +10,10 @@ import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 
-/** Reports the state and history of one task key. */
+/** Reports the state, history and result of one task key, at once or when the task has finished. */
 final class GetTaskOperation extends TaskKeyOperation {
     GetTaskOperation(Shard shard, ShardCall call) {
         super(
@@ -23,10 +26,13 @@ final class GetTaskOperation extends TaskKeyOperation {
     @Override
     void runOnTask(QueuePartition partition, TaskRow task) {
         GetTaskRequest query = request.getRequest().getGetTask();
-        if (!query.hasContentDigest()) {
-            replyAfterCommit(
-                    Response.newBuilder().setGetTask(TaskViews.createStatus(this, task, partition, taskKey, stepKey)));
-        } else if (query.getContentDigest() == task.record.contentDigest) {
+        if (query.hasContentDigest() && query.getContentDigest() != task.record.contentDigest) {
+            failAfterCommit(ErrorCode.TASK_KEY_CONFLICT, "taskKey=" + taskKey + " has another contentDigest");
+            return;
+        }
+        boolean isFinished = task.isRetired() || task.getState() == TaskState.DEAD_LETTERED;
+        if (query.getWaitMillis() > 0 && !isFinished && WaitingRequests.trySuspend(shard, call, task.digest)) return;
+        if (query.hasContentDigest()) {
             // The caller may lack the action "read", so it learns only what a duplicate enqueue would tell it.
             replyAfterCommit(Response.newBuilder()
                     .setGetTask(TaskStatus.newBuilder()
@@ -34,7 +40,11 @@ final class GetTaskOperation extends TaskKeyOperation {
                             .setPartition(partition.getIndex())
                             .setState(task.getState())));
         } else {
-            failAfterCommit(ErrorCode.TASK_KEY_CONFLICT, "taskKey=" + taskKey + " has another contentDigest");
+            TaskStatus.Builder status = TaskViews.createStatus(this, task, partition, taskKey, stepKey).toBuilder();
+            ByteString result = task.record.result;
+            if (result != null && !query.getOmitResult() && CallerChecks.coversLastStep(this, task, partition))
+                status.setResult(result);
+            replyAfterCommit(Response.newBuilder().setGetTask(status));
         }
     }
 }

@@ -30,6 +30,7 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Completes, continues, fails, releases or extends an attempt, after checking its receipt. */
 final class ReceiptOperation extends RequestOperation {
@@ -75,7 +76,10 @@ final class ReceiptOperation extends RequestOperation {
             failAfterCommit(ErrorCode.TASK_NOT_FOUND, "receipt names no known task: taskId=" + receipt.taskId());
         } else if (!isLatestAttempt) {
             answerSupersededAttempt(task.record);
-        } else if (outcome == getRequestedOutcome() && outcome != Outcome.OPEN && !hasNextStep()) {
+        } else if (outcome == getRequestedOutcome()
+                && outcome != Outcome.OPEN
+                && !hasNextStep()
+                && !hasOtherResult(task)) {
             replyWithOutcome(!isOwnEffect(task.record.completionCallId, call.callId));
         } else if (outcome != Outcome.OPEN) {
             rejectStale(ErrorCode.STALE_ATTEMPT, "has ended; the task is " + task.getState());
@@ -130,6 +134,17 @@ final class ReceiptOperation extends RequestOperation {
         ReleaseTaskRequest release = clientRequest.getReleaseTask();
         return release.getKeepReceipt()
                 && task.record.extensionIds.contains(computeExtensionId(release.getRequestIdBytes()));
+    }
+
+    private @Nullable ByteString findResult() {
+        return clientRequest.getCompleteTask().hasResult()
+                ? clientRequest.getCompleteTask().getResult()
+                : null;
+    }
+
+    private boolean hasOtherResult(TaskRow task) {
+        ByteString result = findResult();
+        return result != null && !result.equals(task.record.result);
     }
 
     private boolean hasNextStep() {
@@ -190,7 +205,7 @@ final class ReceiptOperation extends RequestOperation {
     private void endAttempt(TaskRow task) {
         ReleaseTaskRequest release = clientRequest.getReleaseTask();
         switch (getRequestedOutcome()) {
-            case COMPLETED -> shard.lifecycle.completeAttempt(this, task);
+            case COMPLETED -> shard.lifecycle.completeAttempt(this, task, findResult());
             case FAILED -> shard.lifecycle.failAttempt(this, task, clientRequest.getFailTask());
             default -> {
                 if (release.getKeepReceipt())

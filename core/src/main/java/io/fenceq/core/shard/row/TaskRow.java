@@ -444,6 +444,7 @@ public final class TaskRow extends DigestRow {
         // A pointer may have a copy of the keys.
         int byteCount = 2 * (record.taskKey.length + record.orderingKey.length + record.fairnessKey.length)
                 + record.history.countEncodedBytes();
+        if (record.result != null) byteCount += record.result.size();
         for (int index = 0; index < record.continuations.size(); index++)
             byteCount += CodedOutputStream.computeMessageSize(
                     TaskRecord.CONTINUATIONS_FIELD_NUMBER, record.continuations.get(index));

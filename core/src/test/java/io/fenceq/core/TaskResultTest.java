@@ -1,0 +1,121 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.core.access.Action;
+import io.fenceq.core.access.Principal;
+import io.fenceq.core.common.Context;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TaskResultTest {
+    private static final String QUERY = "get_task {queue: 'charges' task_key: 'a' wait_millis: 60000}";
+
+    private final SingleBroker broker = new SingleBroker();
+
+    @BeforeEach
+    void enqueueTask() {
+        broker.createQueue("charges", "dead_letter: true");
+        broker.enqueueTasks("charges", "account", "a");
+    }
+
+    @Test
+    void waitEndsWithTheCompletionAndReadsNothingMeanwhile() {
+        broker.advanceMillis(30_000); // The shard loads its filters.
+        List<Response> responses = broker.submit(QUERY);
+        broker.advanceMillis(100);
+        broker.takeReads();
+        broker.advanceMillis(30_000);
+        assertEquals(List.of(), broker.takeReads());
+        String receipt = broker.leaseTask("a").getReceipt();
+        assertEquals(List.of(), responses);
+        long startNanos = broker.getNanos();
+        broker.call(createCompletion(receipt, "approved"));
+        assertEquals(
+                "approved", broker.await(responses).getGetTask().getResult().toStringUtf8());
+        assertTrue(broker.getNanos() - startNanos < 50 * Context.MILLISECOND);
+
+        broker.restart();
+        assertTrue(broker.call(createCompletion(receipt, "approved"))
+                .getCompleteTask()
+                .getDuplicate());
+        broker.assertFails(ErrorCode.STALE_ATTEMPT, createCompletion(receipt, "declined"));
+        assertEquals("approved", broker.getTask("charges", "a").getResult().toStringUtf8());
+    }
+
+    @Test
+    void waitEndsAtItsTimeOrWithADeadLetter() {
+        long startNanos = broker.getNanos();
+        assertEquals(TaskState.READY, broker.call(QUERY).getGetTask().getState());
+        assertEquals(60, (broker.getNanos() - startNanos) / Context.SECOND);
+        List<Response> responses = broker.submit(QUERY);
+        broker.failTask(broker.leaseTask("a"), "permanent: true");
+        broker.advanceMillis(50);
+        assertEquals(TaskState.DEAD_LETTERED, responses.get(0).getGetTask().getState());
+    }
+
+    @Test
+    void stoppingBrokerEndsWaits() {
+        List<Response> responses = broker.submit(QUERY);
+        broker.advanceMillis(50);
+        broker.getGateway().startDraining();
+        assertEquals(ErrorCode.UNAVAILABLE, responses.get(0).getProblem().getCode());
+    }
+
+    @Test
+    void tooManyWaitsDelayNoTask() {
+        List<List<Response>> responses =
+                Stream.generate(() -> broker.submit(QUERY)).limit(2_049).toList();
+        assertEquals(
+                ErrorCode.OVERLOADED,
+                broker.await(responses.get(2_048)).getProblem().getCode());
+        assertEquals(List.of("a"), broker.drainTasks());
+        assertEquals(
+                TaskState.COMPLETED, broker.await(responses.get(0)).getGetTask().getState());
+    }
+
+    @Test
+    void resultNeedsReadPayloadAndTheQueueOfTheLastStep() {
+        broker.createQueue("captures", "");
+        broker.call("complete_task {receipt: '" + broker.leaseTask("a").getReceipt()
+                + "' next_step {queue: 'captures' payload: ''}}");
+        broker.call(createCompletion(broker.leaseTasks().get(0).getReceipt(), "approved"));
+        Set<Action> actions = Set.of(Action.READ, Action.READ_PAYLOAD);
+        for (Principal principal : List.of(
+                new Principal("reader", "ID", Set.of(Action.READ), List.of("*")),
+                new Principal("reader", "ID", actions, List.of("charges")))) {
+            broker.setPrincipal(principal);
+            assertFalse(broker.getTask("charges", "a").hasResult());
+            assertEquals(8, broker.getTask("charges", "a").getResultSize());
+        }
+        broker.setPrincipal(new Principal("reader", "ID", actions, List.of("c*")));
+        assertTrue(broker.getTask("charges", "a").hasResult());
+        assertFalse(broker.call("search_tasks {text: 'a' prefix: 'c'}")
+                .getSearchTasks()
+                .getTasks(0)
+                .hasResult());
+    }
+
+    @Test
+    void refusedResultLeavesTheAttemptOpen() {
+        String receipt = broker.leaseTask("a").getReceipt();
+        broker.assertFails(ErrorCode.PAYLOAD_TOO_LARGE, createCompletion(receipt, "x".repeat(4_097)));
+        broker.assertFails(
+                ErrorCode.INVALID_ARGUMENT,
+                "complete_task {receipt: '" + receipt + "' result: '' next_step {queue: 'charges' payload: ''}}");
+        broker.call(createCompletion(receipt, "x".repeat(4_096)));
+        assertEquals(4_096, broker.getTask("charges", "a").getResult().size());
+    }
+
+    private static String createCompletion(String receipt, String result) {
+        return "complete_task {receipt: '" + receipt + "' result: '" + result + "'}";
+    }
+}

@@ -7,6 +7,8 @@ import io.fenceq.store.raft.rpc.Members;
 import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.ViewUpdate;
 import io.fenceq.store.raft.server.MemberRegistry.Registration;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,7 +40,8 @@ final class MembershipService implements MemberRegistry.Listener {
 
         boolean isConnected();
 
-        void sendViewUpdate(ViewUpdate update);
+        /** Subscribers share {@code encodedUpdate}, which is the result of {@link ViewUpdate#encode}. */
+        void sendViewUpdate(byte[] encodedUpdate);
 
         /** Confirms the heartbeat {@code requestId} and all earlier ones. */
         void confirmHeartbeat(long requestId, long viewVersion);
@@ -61,6 +64,9 @@ final class MembershipService implements MemberRegistry.Listener {
     private long publishedVersion;
     private long publishedDigest;
     private boolean hasPublishedInTerm;
+
+    /** The published view, or null until a subscriber needs it. After a change of the leader, all of them may. */
+    private byte @Nullable [] encodedWholeView;
 
     private long nextPublishMillis;
     private long termStartMillis;
@@ -130,7 +136,7 @@ final class MembershipService implements MemberRegistry.Listener {
         }
         pendingHeartbeats.forEach(this::confirmHeartbeat);
         pendingHeartbeats.clear();
-        removedSenders.forEach(subscriber -> subscriber.sendViewUpdate(createWholeView()));
+        removedSenders.forEach(subscriber -> subscriber.sendViewUpdate(getEncodedWholeView()));
         removedSenders.clear();
     }
 
@@ -188,8 +194,9 @@ final class MembershipService implements MemberRegistry.Listener {
             }
         }
         ByteString changedLayout = isLayoutChanged ? layout : ByteString.EMPTY;
-        ViewUpdate delta =
-                new ViewUpdate(publishedVersion, publishedDigest, removedNames, updatedMembers, changedLayout);
+        byte[] delta = encodeUpdate(
+                new ViewUpdate(publishedVersion, publishedDigest, removedNames, updatedMembers, changedLayout));
+        encodedWholeView = null;
         isLayoutChanged = false;
         subscribers.forEach(subscriber -> subscriber.sendViewUpdate(delta));
         changedNames.clear();
@@ -201,16 +208,24 @@ final class MembershipService implements MemberRegistry.Listener {
         if (subscribers.add(subscriber) || pending.heartbeat().isViewOutdated()) {
             subscriber.sendViewUpdate(
                     pending.heartbeat().viewDigest() == digest
-                            ? new ViewUpdate(publishedVersion, digest, List.of(), List.of())
-                            : createWholeView());
+                            ? encodeUpdate(new ViewUpdate(publishedVersion, digest, List.of(), List.of()))
+                            : getEncodedWholeView());
         }
         subscriber.confirmHeartbeat(pending.requestId(), publishedVersion);
     }
 
-    private ViewUpdate createWholeView() {
+    /** Call it only while no change awaits its publication. */
+    private byte[] getEncodedWholeView() {
+        if (encodedWholeView != null) return encodedWholeView;
         List<Member> members = registry.getRegistrations().stream()
                 .map(Registration::getMember)
                 .toList();
-        return new ViewUpdate(publishedVersion, ViewUpdate.EMPTY_DIGEST, List.of(), members, layout);
+        encodedWholeView =
+                encodeUpdate(new ViewUpdate(publishedVersion, ViewUpdate.EMPTY_DIGEST, List.of(), members, layout));
+        return encodedWholeView;
+    }
+
+    private static byte[] encodeUpdate(ViewUpdate update) {
+        return ByteBufUtil.getBytes(update.encode(Unpooled.buffer()));
     }
 }

@@ -9,7 +9,6 @@ import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.NodeStatus;
-import io.fenceq.store.raft.rpc.ViewUpdate;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
 import io.fenceq.transport.EventLoops;
@@ -162,8 +161,9 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         }
 
         @Override
-        public void sendViewUpdate(ViewUpdate update) {
-            connection.send(update.encode(Messages.startFrame(Messages.VIEW_UPDATE, Messages.NO_REQUEST_ID)));
+        public void sendViewUpdate(byte[] encodedUpdate) {
+            connection.send(Messages.startFrame(Messages.VIEW_UPDATE, Messages.NO_REQUEST_ID)
+                    .writeBytes(encodedUpdate));
         }
 
         @Override

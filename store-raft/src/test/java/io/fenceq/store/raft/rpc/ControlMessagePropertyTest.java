@@ -8,6 +8,7 @@ import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.transport.Endpoint;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
@@ -25,6 +26,10 @@ class ControlMessagePropertyTest {
     void decodesOrRefusesEveryCorruption() {
         checkDecoder(new Heartbeat(MEMBER, 2, 3, 4, true, false), Heartbeat::encode, Heartbeat::decode);
         checkDecoder(new ViewUpdate(1, 2, List.of("old"), List.of(MEMBER)), ViewUpdate::encode, ViewUpdate::decode);
+        checkDecoder(
+                new ViewUpdate(1, 2, List.of(), Collections.nCopies(100, MEMBER)),
+                ViewUpdate::encode,
+                ViewUpdate::decode);
         checkDecoder(
                 new NodeState(
                         List.of(1L, 2L),

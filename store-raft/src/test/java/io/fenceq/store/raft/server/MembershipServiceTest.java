@@ -4,6 +4,7 @@ import static io.fenceq.store.raft.consensus.AdaptiveTimeout.MIN_HOLD_MILLIS;
 import static io.fenceq.store.raft.rpc.Heartbeat.SILENCE_TIMEOUT_MILLIS;
 import static io.fenceq.store.raft.server.MemberRegistry.SHORT_TIMEOUT_MILLIS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +14,7 @@ import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Members;
 import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.ViewUpdate;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +43,22 @@ class MembershipServiceTest {
         advanceTime(MembershipService.TICK_MILLIS, first);
         assertEquals(List.of(first.member), first.getLastUpdate().updatedMembers());
         assertEquals(1, first.confirmationCount);
+    }
+
+    @Test
+    void sendsAllBrokersOneCompressedEncodingOfAWholeView() {
+        Broker[] brokers = new Broker[200];
+        for (int index = 0; index < brokers.length; index++) brokers[index] = new Broker("broker-" + index);
+        service.setLeaderTerm(1, nowMillis);
+        advanceTime(SILENCE_TIMEOUT_MILLIS, brokers);
+
+        for (Broker broker : brokers) assertSame(brokers[0].lastEncodedUpdate, broker.lastEncodedUpdate);
+        List<Member> members = brokers[0].getLastUpdate().updatedMembers();
+        assertEquals(brokers.length, members.size());
+        int encodedBytes = brokers[0].lastEncodedUpdate.length;
+        int nameBytes =
+                members.stream().mapToInt(member -> member.name().length()).sum();
+        assertTrue(encodedBytes < nameBytes, "encodedBytes=" + encodedBytes + ", nameBytes=" + nameBytes);
     }
 
     @Test
@@ -409,6 +427,7 @@ class MembershipServiceTest {
     private static final class Broker implements MembershipService.Subscriber {
         final Member member;
         final List<ViewUpdate> updates = new ArrayList<>();
+        byte[] lastEncodedUpdate = {};
         int confirmationCount;
         int viewMemberCount;
         boolean isInView;
@@ -431,8 +450,9 @@ class MembershipServiceTest {
         }
 
         @Override
-        public void sendViewUpdate(ViewUpdate update) {
-            updates.add(update);
+        public void sendViewUpdate(byte[] encodedUpdate) {
+            lastEncodedUpdate = encodedUpdate;
+            updates.add(ViewUpdate.decode(Unpooled.wrappedBuffer(encodedUpdate)));
         }
 
         @Override

@@ -38,6 +38,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Rate limits](rate-limits.md) | One limit over many partitions and queues |
 | [Fairness keys](fairness-keys.md) | Turns within a queue, also from a backlog on disk |
 | [Priorities](priorities.md) | Urgent queues first, and inheritance along an ordering key |
+| [Concurrency limits](concurrency-limits.md) | An exact limit on leased tasks over all partitions |
 | [Overload](overload.md) | The earlier designs of admission control |
 | [Admission control](admission-control.md) | Fair queueing by cost, and three designs of its window |
 | [Late leases](late-leases.md) | Why a saturated owner completed fewer tasks than below its limit |

@@ -61,6 +61,11 @@ export class FenceqAdmin {
     return this.#client.call("setRateLimit", { rateLimit, maxDispatchPerSecond });
   }
 
+  /** Like `setRateLimit`, for the number of tasks that are leased at a time; 0 is no limit. The rate is unchanged. */
+  setSharedMaxLeased(rateLimit: string, maxLeased: number): Promise<RateLimit> {
+    return this.#client.call("setRateLimit", { rateLimit, maxLeased });
+  }
+
   getRateLimit(rateLimit: string): Promise<RateLimit> {
     return this.#client.call("getRateLimit", { rateLimit });
   }

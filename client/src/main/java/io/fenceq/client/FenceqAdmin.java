@@ -118,6 +118,13 @@ public final class FenceqAdmin {
         return caller.apply(Request.newBuilder().setSetRateLimit(update)).getSetRateLimit();
     }
 
+    /** Like {@link #setRateLimit}, for the number of tasks that are leased at a time; 0 is no limit. The rate is unchanged. */
+    @CanIgnoreReturnValue
+    public RateLimit setSharedMaxLeased(String rateLimit, int maxLeased) {
+        var update = SetRateLimitRequest.newBuilder().setRateLimit(rateLimit).setMaxLeased(maxLeased);
+        return caller.apply(Request.newBuilder().setSetRateLimit(update)).getSetRateLimit();
+    }
+
     public RateLimit getRateLimit(String rateLimit) {
         var query = GetRateLimitRequest.newBuilder().setRateLimit(rateLimit);
         return caller.apply(Request.newBuilder().setGetRateLimit(query)).getGetRateLimit();

@@ -73,15 +73,17 @@ class RateLimitStarvationScenarioTest {
         assertTrue(handledQueues.count(WIRES) >= permitCount / 2, handledQueues + " of " + permitCount);
     }
 
-    @Test
-    void getsPermitsAlthoughItsWorkerIsBusyForOver30Seconds() {
+    @ParameterizedTest(name = "rate={0}, isStream={1}")
+    @CsvSource({"1, true", "0.05, true"})
+    void getsPermitsAlthoughItsWorkerIsBusyForOver30Seconds(double rate, boolean isStream) {
         scenario = new Scenario(1, 3);
-        createQueuesOfOneLimit(1, 0);
-        scenario.enqueueToQueue(WIRES, 600);
-        startBusyWorker(32_000, /* isStream= */ true);
+        createQueuesOfOneLimit(rate, 0);
+        scenario.enqueueToQueue(WIRES, (int) (600 * rate));
+        startBusyWorker(32_000, isStream);
+
         scenario.scheduler.runFor(16 * handlerNanos);
 
-        KnownIssue.expectFailure("no refund", () -> assertTrue(handledQueues.contains(REFUNDS), "no refund"));
+        assertTrue(handledQueues.contains(REFUNDS), handledQueues::toString);
     }
 
     @Test

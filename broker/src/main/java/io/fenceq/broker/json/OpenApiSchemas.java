@@ -38,7 +38,6 @@ final class OpenApiSchemas {
             "RepairTasksRequest.action",
             "RepairTasksRequest.state",
             "SearchTasksRequest.text",
-            "SetRateLimitRequest.maxDispatchPerSecond",
             "UpdateOrderingKeyRequest.paused");
 
     /** The named schemas. No message is both an input and an output, so each has one. */

@@ -213,7 +213,11 @@ function createSettings(queue, sharedLimit) {
     "Task key retention": queue.taskKeyRetentionMillis < 0 ? "forever" : formatDuration(queue.taskKeyRetentionMillis),
     Priority: String(queue.priority),
     "Rate limit": queue.maxDispatchPerSecond ? `${queue.maxDispatchPerSecond} per second` : "no limit",
-    "Shared rate limit": queue.rateLimit + (sharedLimit ? `, ${sharedLimit.maxDispatchPerSecond} per second` : ""),
+    "Max leased": queue.maxLeased ? String(queue.maxLeased) : "no limit",
+    "Shared rate limit":
+      queue.rateLimit +
+      (sharedLimit?.maxDispatchPerSecond ? `, ${sharedLimit.maxDispatchPerSecond} per second` : "") +
+      (sharedLimit?.maxLeased ? `, ${sharedLimit.maxLeased} leased` : ""),
     Labels: Object.keys(queue.labels).length > 0 && createUserText(formatEntries(queue.labels)),
   });
 }

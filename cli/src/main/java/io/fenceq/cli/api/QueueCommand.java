@@ -114,6 +114,10 @@ public final class QueueCommand {
         @Nullable
         Double maxDispatchPerSecond;
 
+        @Option(names = "--max-leased", paramLabel = "N", description = "Limits the leased tasks of the whole queue; 0 is no limit.")
+        @Nullable
+        Integer maxLeased;
+
         @Option(
                 names = "--priority",
                 paramLabel = "N",
@@ -141,6 +145,7 @@ public final class QueueCommand {
             if (isDeadLettering != null) settings.setDeadLetter(isDeadLettering);
             if (maxDispatchPerSecond != null) settings.setMaxDispatchPerSecond(maxDispatchPerSecond);
             if (priority != null) settings.setPriority(priority);
+            if (maxLeased != null) settings.setMaxLeased(maxLeased);
             if (rateLimit != null) settings.setRateLimit(rateLimit);
             return settings.build();
         }

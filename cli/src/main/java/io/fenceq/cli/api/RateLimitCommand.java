@@ -1,5 +1,6 @@
 package io.fenceq.cli.api;
 
+import org.jspecify.annotations.Nullable;
 import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.QueueView;
 import io.fenceq.protocol.v1.RateLimit;
@@ -65,19 +66,25 @@ public final class RateLimitCommand {
 
     @Command(
             name = "set",
-            description = "Create a rate limit or change its rate. 'queue update --rate-limit' adds queues.")
+            description = "Create or change a shared limit. 'queue update --rate-limit' adds queues.")
     static final class SetCommand extends NamedLimitCommand {
         @Option(
                 names = "--max-dispatch-per-second",
-                required = true,
                 paramLabel = "RATE",
-                description = "Limits the hand-outs of all its queues together.")
-        double maxDispatchPerSecond;
+                description = "Limits the hand-outs of all its queues together. Required without --max-leased.")
+        @Nullable
+        Double maxDispatchPerSecond;
+
+        @Option(names = "--max-leased", paramLabel = "N", description = "Limits the leased tasks of all its queues together; 0 is no limit.")
+        @Nullable
+        Integer maxLeased;
 
         @Override
         ExitStatus runCommand() {
             Request.Builder request = Request.newBuilder();
-            request.getSetRateLimitBuilder().setRateLimit(name).setMaxDispatchPerSecond(maxDispatchPerSecond);
+            var update = request.getSetRateLimitBuilder().setRateLimit(name);
+            if (maxDispatchPerSecond != null) update.setMaxDispatchPerSecond(maxDispatchPerSecond);
+            if (maxLeased != null) update.setMaxLeased(maxLeased);
             return printRateLimit(sendRequest(request).getSetRateLimit());
         }
     }

@@ -66,6 +66,7 @@ public final class QueueView {
                                 ? "no limit"
                                 : settings.getMaxDispatchPerSecond() + "/s");
         if (settings.getPriority() > 0) table.addRow("Priority", settings.getPriority());
+        if (settings.getMaxLeased() > 0) table.addRow("Max leased", settings.getMaxLeased());
         if (!settings.getRateLimit().isEmpty()) table.addRow("Shared rate limit", settings.getRateLimit());
         new TreeMap<>(queue.getLabelsMap()).forEach((name, value) -> table.addRow("Label", name + "=" + value));
         table.printTo(output);
@@ -86,9 +87,9 @@ public final class QueueView {
     }
 
     public static void printRateLimits(PrintWriter output, List<RateLimit> limits) {
-        Table table = new Table("RATE LIMIT", "PER SECOND", "QUEUES");
+        Table table = new Table("RATE LIMIT", "PER SECOND", "QUEUES", "MAX LEASED");
         for (RateLimit limit : limits)
-            table.addRow(limit.getRateLimit(), limit.getMaxDispatchPerSecond(), limit.getQueueCount());
+            table.addRow(limit.getRateLimit(), limit.getMaxDispatchPerSecond() == 0 ? "no limit" : limit.getMaxDispatchPerSecond(), limit.getQueueCount(), limit.getMaxLeased() == 0 ? "no limit" : limit.getMaxLeased());
         table.printTo(output);
     }
 

@@ -18,6 +18,7 @@ public final class QueueDefaults {
             .setMaxDispatchPerSecond(0)
             .setRateLimit("")
             .setPriority(0)
+            .setMaxLeased(0)
             .build();
 
     private QueueDefaults() {}

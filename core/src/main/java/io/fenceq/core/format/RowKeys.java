@@ -48,12 +48,14 @@ import org.jspecify.annotations.Nullable;
  * change/{digest}                    DeduplicationRecord of an ordering key's latest cancellation; the digest is the key's
  * tombstone/{queueId}                QueueDescriptor of a deleted partition
  * bucket/{queueId}                   BucketRecord of a rate limit, in the shard of the first partition
+ * leaseLedger/{queueId}              LeaseLedgerRecord of a limit on leased tasks, in the shard of the first partition
  * catalog                            CatalogRecord; in other shards, only the ID of a replay that has ended
  * queueName/{name}                   QueueDescriptor
  * groupName/{name}                   GroupRecord
  * namespace/{name}                   NamespaceRecord
  * rateLimitName/{name}               RateLimitRecord
  * bucket/{name}                      BucketRecord of a shared rate limit
+ * sharedLeaseLedger/{name}           LeaseLedgerRecord of a shared limit
  * </pre>
  */
 public final class RowKeys {
@@ -95,6 +97,8 @@ public final class RowKeys {
     public static final byte HISTORY = ArchivedKeys.SCANNED_TABLE;
     public static final byte KEY = (byte) 0x80;
     public static final byte BUCKET = (byte) 0xb0;
+    public static final byte LEASE_LEDGER = (byte) 0xb1;
+    public static final byte SHARED_LEASE_LEDGER = (byte) 0xb2;
     public static final byte TASK = (byte) 0xc0;
     public static final byte DEDUPLICATION = (byte) 0xc1;
     public static final byte CHANGE = (byte) 0xc2;
@@ -199,6 +203,10 @@ public final class RowKeys {
 
     public static ByteString forBucket(long queueId) {
         return forQueue(BUCKET, queueId);
+    }
+
+    public static ByteString forLeaseLedger(long queueId) {
+        return forQueue(LEASE_LEDGER, queueId);
     }
 
     private static ByteString forQueue(byte table, long queueId) {

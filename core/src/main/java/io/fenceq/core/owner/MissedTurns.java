@@ -57,7 +57,7 @@ final class MissedTurns {
 
     void addTurn(Subscription subscription, QueuePartition partition) {
         waitingPartitions.add(partition);
-        if (delayedPartitions.add(partition) && !partition.readyTasks.isSkippedBySharedLimit()) return;
+        if (delayedPartitions.add(partition) && !partition.readyTasks.needsHeldCredit()) return;
         subscription.missedTurns.partitions.add(partition);
         subscriptionsByPartition.put(partition, subscription);
     }

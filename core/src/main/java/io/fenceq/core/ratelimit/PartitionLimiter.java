@@ -1,5 +1,7 @@
 package io.fenceq.core.ratelimit;
 
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.core.proto.QueueDescriptor;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Timers;
@@ -8,10 +10,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rate limits of one partition, at one version of its queue's settings. Each lease needs a permit of each limit.
+ * The limits of one partition, at one version of its queue's settings. Each lease needs a permit of each limit.
  *
  * <p>The partition reserves the permit of its queue's own limit while it waits for that of a shared limit. Otherwise
- * the queues with one limit could take each shared permit before it has both. It never reserves a shared permit.
+ * the queues with one limit could take each shared permit before it has both. It never reserves a permit of a shared rate.
  *
  * <p>A queue with a free worker takes a shared pool's permits before a busy worker offers a credit. A partition that is
  * skipped like this uses the limit's second pool until its next lease. That pool has its own position in the bucket.
@@ -22,34 +24,71 @@ public final class PartitionLimiter {
     /** Partitions with free workers also skip each other, but only briefly. */
     private static final long MAX_SKIPPED_NANOS = 500 * MILLISECOND;
 
-    private static final long NOT_SKIPPED = Long.MAX_VALUE;
+    /** A partition whose credits are this rare is not served by reservations, which last at most 30 s. */
+    private static final long MIN_RARE_CREDIT_INTERVAL_NANOS = 20_000 * MILLISECOND;
+
+    /** Such a credit waits for a permit for at most this fraction of the time since the previous one. */
+    private static final int CREDIT_WAIT_DIVISOR = 4;
+
+    private static final long NEVER = Long.MAX_VALUE;
 
     /** Unique, and renewed with each lease. The partition with the lowest turn is served first. */
     long turn;
 
     private final PermitPools allPools;
-    private final List<PermitPool> pools;
+    private final ShardLeaseLimits leaseLimits;
+    private final QueueDescriptor queue;
+
+    /** In the order in which their permits are taken: the queue's rate and leases, then the shared leases and rate. */
+    private final List<PermitPool> pools = new ArrayList<>(2);
+
+    private final int ownPoolCount;
     private final Runnable onAvailable;
     // One permit of each of the first pools.
     private final List<PermitPool.Grant> reservedGrants = new ArrayList<>(2);
     private final Timers.Timer reservationTimer;
     private int pendingCount;
     private long progressNanos;
-    private long skipNanos = NOT_SKIPPED;
+    private long skipNanos = NEVER;
     private boolean isClosed;
-    private boolean hasRequestedPermit;
+    private boolean isSkipped;
+    private @Nullable RatePermitPool sharedRatePool;
+    private boolean hasSharedLeasePool;
 
-    PartitionLimiter(PermitPools allPools, List<PermitPool> pools, Runnable onAvailable) {
-        this.allPools = allPools;
-        this.pools = pools;
+    /** Of the latest request for a permit since the last lease. */
+    private long requestNanos = NEVER;
+
+    private long rareIntervalNanos;
+    private long creditWaitEndNanos;
+
+    private PartitionLimiter(ShardLeaseLimits leaseLimits, QueueDescriptor queue, boolean includesRates, Runnable onAvailable) {
+        allPools = leaseLimits.pools;
+        this.leaseLimits = leaseLimits;
+        this.queue = queue;
         this.onAvailable = onAvailable;
+        QueueSettings settings = queue.getSettings();
+        if (includesRates && settings.getMaxDispatchPerSecond() > 0) pools.add(allPools.acquireOwnPool(queue));
+        if (settings.getMaxLeased() > 0) pools.add(leaseLimits.getOwnLeases(queue).acquirePool(false));
+        ownPoolCount = pools.size();
+        if (!settings.getRateLimit().isEmpty()) addSharedPools(/* includesLeases= */ !includesRates, includesRates);
         turn = allPools.allocateTurn();
-        reservationTimer = allPools.context.timers.create(this::cancelReservation);
+        reservationTimer = allPools.context.timers.create(() -> cancelReservation(0));
+    }
+
+    /** Returns the limiter of a partition of {@code queue}, which {@link PermitPools#hasLimit has a limit}. */
+    public static PartitionLimiter createForAttempts(ShardLeaseLimits leaseLimits, QueueDescriptor queue, Runnable onAvailable) {
+        return new PartitionLimiter(leaseLimits, queue, /* includesRates= */ true, onAvailable);
+    }
+
+    /** Returns a limiter for restoring an expired lease, which starts no attempt and so needs no permit of a rate. */
+    public static PartitionLimiter createForRestoration(ShardLeaseLimits leaseLimits, QueueDescriptor queue, Runnable onAvailable) {
+        return new PartitionLimiter(leaseLimits, queue, /* includesRates= */ false, onAvailable);
     }
 
     /** Returns false if a limit is known to be exhausted; {@code onAvailable} then runs when that may have changed. */
     public boolean isAvailable() {
         if (isStalled()) return false;
+        updateSharedPools();
         leavePoolIfSkipped();
         for (PermitPool pool : getRemainingPools()) {
             if (!pool.isAvailable()) {
@@ -60,26 +99,25 @@ public final class PartitionLimiter {
         return true;
     }
 
-    /** Returns a permit, or requests {@code demandCount} permits and returns null; {@code onAvailable} then runs soon. */
-    public @Nullable Permit tryAcquirePermit(long demandCount) {
+    /** Returns a permit, or requests {@code demandCount} permits and returns null; {@code onAvailable} then runs soon, or for a rare credit within {@code maxWaitNanos}. */
+    public @Nullable Permit tryAcquirePermit(long demandCount, long maxWaitNanos) {
+        updateSharedPools();
         for (PermitPool pool : getRemainingPools()) {
             if (!pool.hasPermit()) {
-                pool.requestPermits(this, demandCount);
-                hasRequestedPermit = true;
-                // Ends early enough for a lease to finish its reads.
-                if (!reservedGrants.isEmpty())
-                    reservationTimer.scheduleBy(reservedGrants.get(0).getDeadlineNanos() - STALL_NANOS);
+                requestPermits(pool, demandCount, maxWaitNanos);
                 return null;
             }
             reservedGrants.add(pool.takePermit(this));
         }
-        var permit = new Permit(List.copyOf(reservedGrants));
+        var permit = new Permit(new ArrayList<>(reservedGrants));
         reservedGrants.clear();
         reservationTimer.cancel();
-        if (isSkipped()) exchangeSharedPool();
-        skipNanos = NOT_SKIPPED;
+        if (isSkipped) replaceSharedPools(/* isNowSkipped= */ false, hasSharedLeasePool);
+        skipNanos = NEVER;
         turn = allPools.allocateTurn();
-        hasRequestedPermit = false;
+        requestNanos = NEVER;
+        rareIntervalNanos = 0;
+        creditWaitEndNanos = 0;
         cancelRetention();
         if (pendingCount++ == 0) progressNanos = allPools.context.getNanos();
         return permit;
@@ -92,12 +130,26 @@ public final class PartitionLimiter {
 
     /** Returns whether the latest {@link #tryAcquirePermit} returned null. */
     public boolean hasRequestedPermit() {
-        return hasRequestedPermit;
+        return requestNanos != NEVER;
     }
 
-    /** Returns whether other partitions keep taking the permits of the shared limit. */
-    public boolean isSkipped() {
-        return getLastPool().key.isForSkipped();
+    /** Returns whether the partition would lose its permit unless its credit waits for it. */
+    public boolean needsHeldCredit() {
+        return isSkipped || allPools.context.getNanos() < creditWaitEndNanos;
+    }
+
+    private void requestPermits(PermitPool pool, long demandCount, long maxWaitNanos) {
+        long nowNanos = allPools.context.getNanos();
+        long intervalNanos = hasRequestedPermit() ? nowNanos - requestNanos : 0;
+        if (intervalNanos >= MIN_RARE_CREDIT_INTERVAL_NANOS) {
+            // A single long interval may be a worker's absence.
+            creditWaitEndNanos = nowNanos + Math.min(maxWaitNanos, Math.min(intervalNanos, rareIntervalNanos) / CREDIT_WAIT_DIVISOR);
+            rareIntervalNanos = intervalNanos;
+        }
+        requestNanos = nowNanos;
+        pool.requestPermits(this, demandCount, creditWaitEndNanos);
+        // Ends early enough for a lease to finish its reads.
+        for (PermitPool.Grant grant : reservedGrants) reservationTimer.scheduleBy(grant.getDeadlineNanos() - STALL_NANOS);
     }
 
     private void cancelRetention() {
@@ -108,9 +160,9 @@ public final class PartitionLimiter {
     public void close() {
         isClosed = true;
         cancelRetention();
-        cancelReservation();
+        cancelReservation(0);
         pools.forEach(pool -> pool.cancelSuspension(this));
-        pools.forEach(allPools::releasePool);
+        pools.forEach(PermitPool::release);
     }
 
     void wake() {
@@ -118,32 +170,51 @@ public final class PartitionLimiter {
     }
 
     private void leavePoolIfSkipped() {
-        PermitPool pool = getLastPool();
-        if (pool.key.limit().getSharedName().isEmpty() || isSkipped()) return;
-        if (pool.isAvailable() || !pool.hasSkipped(this)) return;
+        if (sharedRatePool == null || isSkipped) return;
+        if (getSharedPools().stream().noneMatch(pool -> !pool.isAvailable() && pool.hasSkipped(this))) return;
         long nowNanos = allPools.context.getNanos();
         skipNanos = Math.min(skipNanos, nowNanos);
-        if (nowNanos - skipNanos >= MAX_SKIPPED_NANOS) exchangeSharedPool();
+        if (nowNanos - skipNanos >= MAX_SKIPPED_NANOS) replaceSharedPools(/* isNowSkipped= */ true, hasSharedLeasePool);
     }
 
-    private void exchangeSharedPool() {
-        getLastPool().cancelSuspension(this);
-        pools.set(pools.size() - 1, allPools.exchangeSharedPool(getLastPool()));
+    /** Each permit of a shared rate comes with the answer to whether the limit also restricts leased tasks. */
+    private void updateSharedPools() {
+        if (sharedRatePool != null && sharedRatePool.hasPermit() && sharedRatePool.hasMaxLeased() != hasSharedLeasePool)
+            replaceSharedPools(isSkipped, !hasSharedLeasePool);
     }
 
-    /** Returns the pool of the shared limit, if there is one. */
-    private PermitPool getLastPool() {
-        return pools.get(pools.size() - 1);
+    private void replaceSharedPools(boolean isNowSkipped, boolean includesLeases) {
+        cancelReservation(ownPoolCount);
+        List<PermitPool> previousPools = List.copyOf(getSharedPools());
+        getSharedPools().clear();
+        isSkipped = isNowSkipped;
+        addSharedPools(includesLeases, /* includesRate= */ true);
+        for (PermitPool pool : previousPools) {
+            pool.cancelSuspension(this);
+            pool.release();
+        }
+    }
+
+    private void addSharedPools(boolean includesLeases, boolean includesRate) {
+        hasSharedLeasePool = includesLeases;
+        if (includesLeases) pools.add(leaseLimits.getSharedLeases(queue).acquirePool(isSkipped));
+        if (!includesRate) return;
+        sharedRatePool = allPools.acquireSharedPool(queue, isSkipped);
+        pools.add(sharedRatePool);
+    }
+
+    private List<PermitPool> getSharedPools() {
+        return pools.subList(ownPoolCount, pools.size());
     }
 
     private List<PermitPool> getRemainingPools() {
         return pools.subList(reservedGrants.size(), pools.size());
     }
 
-    private void cancelReservation() {
-        for (PermitPool.Grant grant : reservedGrants) grant.endPermit(false);
-        reservedGrants.clear();
-        reservationTimer.cancel();
+    /** Returns the reserved permits of the pools from {@code fromIndex} on. */
+    private void cancelReservation(int fromIndex) {
+        while (reservedGrants.size() > fromIndex) reservedGrants.remove(reservedGrants.size() - 1).endPermit(false);
+        if (reservedGrants.isEmpty()) reservationTimer.cancel();
     }
 
     /** A partition whose store does not answer would waste further permits, and then hand its leases out together. */
@@ -162,6 +233,15 @@ public final class PartitionLimiter {
         public boolean isValid() {
             long nowNanos = allPools.context.getNanos();
             return !isClosed && grants.stream().allMatch(grant -> nowNanos < grant.getDeadlineNanos());
+        }
+
+        /** Call once the lease is decided. Its shard counts it from then on. */
+        public void recordLeaseStart() {
+            grants.removeIf(grant -> {
+                if (!(grant.getPool() instanceof LeasePermitPool)) return false;
+                grant.endPermit(true);
+                return true;
+            });
         }
 
         /** Call when the lease's commit has ended, or with {@code isUsed} false if no lease was started. */

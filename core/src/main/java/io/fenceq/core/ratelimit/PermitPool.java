@@ -15,42 +15,45 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The permits that one owner holds from one {@link TokenBucket}, for its partitions under that limit. It requests
- * permits only for tasks that have a worker's credit, and soon returns those that it does not use.
+ * The permits that one holder has from one limit, for its partitions under that limit. It requests permits only for tasks
+ * that have a worker's credit, and soon returns those that it does not use.
  */
-final class PermitPool {
+abstract class PermitPool {
+    static final long NO_REPORT = Long.MAX_VALUE;
+    static final long FAILURE_RETRY_DELAY_NANOS = 100 * MILLISECOND;
+    static final int MAX_REQUESTED_COUNT = 1 << 16;
     private static final long MIN_KEEP_NANOS = 50 * MILLISECOND;
     /** How long workers' credits wait for a response before they are free for other queues. */
     private static final long MAX_RESPONSE_WAIT_NANOS = 250 * MILLISECOND;
-    /** Leases that await a stalled commit keep their permits, so that they are not followed by a full burst. */
-    private static final long RENEWAL_PERIOD_NANOS = SECOND;
-    /** Ends those renewals, so that an owner that cannot commit does not stop the other owners indefinitely. */
+    /** Ends the reports of pending permits, so that an owner that cannot commit does not stop the other owners indefinitely. */
     private static final long MAX_PENDING_NANOS = 5 * SECOND;
 
-    private static final long FAILURE_RETRY_DELAY_NANOS = 100 * MILLISECOND;
-    private static final int MAX_REQUESTED_COUNT = 1 << 16;
     /** With thousands of backlogged partitions, waking them all would cost more than the leases of one grant. */
     private static final int MAX_WAKE_UPS_PER_MILLISECOND = 64;
 
-    final PermitPools.Key key;
-    final Timers.Timer removalTimer;
+    final Context context;
+
+    /** The {@link PartitionLimiter skipped} partitions of a shared limit have a second pool. */
+    final boolean isForSkipped;
+
     int limiterCount;
 
-    private final Context context;
     private final PermitSource source;
-    private final int bucketShard;
-    private final long holderId;
     private final Timers.Timer timer;
     // Both by PartitionLimiter.turn. Those that await a response keep a credit waiting; the suspended ones do not.
     private final NavigableMap<Long, PartitionLimiter> awaitingLimiters = new TreeMap<>();
     private final NavigableMap<Long, PartitionLimiter> suspendedLimiters = new TreeMap<>();
     private final Set<Grant> pendingGrants = new LinkedHashSet<>();
 
-    private long sequence;
     private boolean isRequestInFlight;
     private Grant grant = new Grant(0);
     private long retryNanos;
-    private long waiterExpiryNanos;
+
+    /** A refused request that can succeed by then is repeated, while its credits wait. */
+    private long persistenceEndNanos;
+
+    private boolean isPersisting;
+    private long demandStartNanos;
     private long maxServedTurn = -1;
     private long keepDeadlineNanos;
     private long demandCount;
@@ -58,17 +61,24 @@ final class PermitPool {
     private int unusedCount;
     // Of earlier grants: they can be returned, but not used.
     private int outdatedCount;
-    private boolean isHolder;
 
-    PermitPool(Context context, PermitSource source, PermitPools.Key key, int bucketShard, Runnable removePool) {
+    PermitPool(Context context, PermitSource source, boolean isForSkipped) {
         this.context = context;
         this.source = source;
-        this.key = key;
-        this.bucketShard = bucketShard;
-        holderId = context.createRandomId();
+        this.isForSkipped = isForSkipped;
         timer = context.timers.create(this::advance);
-        removalTimer = context.timers.create(removePool);
     }
+
+    /** Returns when a request is due although no permit is needed, or {@link #NO_REPORT}. */
+    abstract long getReportNanos();
+
+    /** Sets the fields that identify the limit, the holder and the request, and returns the shard of the limit. */
+    abstract int completeRequest(PermitRequest.Builder request);
+
+    abstract void onResponse(PermitRequest request, Optional<PermitResponse> response);
+
+    /** A limiter no longer uses this pool. */
+    abstract void release();
 
     boolean hasPermit() {
         return unusedCount > 0 && context.getNanos() < keepDeadlineNanos;
@@ -76,12 +86,7 @@ final class PermitPool {
 
     /** Returns whether there is a permit, or one may arrive within a round trip. */
     boolean isAvailable() {
-        return hasPermit() || (context.getNanos() >= retryNanos && !isResponseOverdue());
-    }
-
-    /** Returns the time until which the bucket may reserve a grant for this pool's {@link #holderId}. */
-    long getWaiterExpiryNanos() {
-        return waiterExpiryNanos;
+        return hasPermit() || ((isPersisting || context.getNanos() >= retryNanos) && !isResponseOverdue());
     }
 
     /** Returns whether a permit has gone to a limiter whose turn is after that of {@code limiter}. */
@@ -98,10 +103,44 @@ final class PermitPool {
         suspendedLimiters.remove(limiter.turn);
     }
 
-    /** Wakes {@code limiter} once a response has arrived or is overdue. */
-    void requestPermits(PartitionLimiter limiter, long count) {
+    /** Wakes {@code limiter} once a response has arrived or is overdue, but after a refusal only if no permit is due by {@code endNanos}. */
+    void requestPermits(PartitionLimiter limiter, long count, long endNanos) {
+        if (demandCount == 0) demandStartNanos = context.getNanos();
         if (awaitingLimiters.put(limiter.turn, limiter) == null) demandCount += count;
+        persistenceEndNanos = Math.max(persistenceEndNanos, endNanos);
         timer.scheduleWithin(0);
+    }
+
+    /** Checks soon whether a report is due. */
+    final void scheduleCheck() {
+        timer.scheduleWithin(0);
+    }
+
+    /** The latest refusal may no longer hold. */
+    final void endRetryDelay() {
+        retryNanos = 0;
+        scheduleCheck();
+    }
+
+    final void discardUnusedPermits() {
+        keepDeadlineNanos = 0;
+        scheduleCheck();
+    }
+
+    final boolean hasUnusedPermits() {
+        return unusedCount + outdatedCount > 0;
+    }
+
+    final boolean hasPendingPermits() {
+        return !pendingGrants.isEmpty();
+    }
+
+    final boolean isRequestInFlight() {
+        return isRequestInFlight;
+    }
+
+    final long getLastRequestNanos() {
+        return grant.requestNanos;
     }
 
     /** Takes a permit, and returns the grant that it belongs to. */
@@ -127,15 +166,13 @@ final class PermitPool {
         if (hasPermit()) {
             timer.scheduleBy(keepDeadlineNanos);
         } else if (!isRequestInFlight) {
-            long renewalNanos = grant.requestNanos + RENEWAL_PERIOD_NANOS;
-            boolean isReportDue =
-                    unusedCount + outdatedCount > 0 || pendingGrants.isEmpty() || context.getNanos() >= renewalNanos;
-            if (demandCount > 0 || (isHolder && isReportDue)) sendRequest();
-            else if (isHolder) timer.scheduleBy(renewalNanos);
+            long requestNanos = demandCount == 0 ? getReportNanos() : Math.min(getReportNanos(), isPersisting ? retryNanos : 0);
+            if (context.getNanos() >= requestNanos) sendRequest();
+            else timer.scheduleBy(requestNanos);
         }
-        if (!isRequestInFlight || isResponseOverdue()) wakeAwaitingLimiters();
-        else if (!awaitingLimiters.isEmpty()) timer.scheduleBy(grant.requestNanos + MAX_RESPONSE_WAIT_NANOS);
-
+        if (isRequestInFlight ? isResponseOverdue() : !isPersisting) wakeAwaitingLimiters();
+        else if (isRequestInFlight && !awaitingLimiters.isEmpty())
+            timer.scheduleBy(grant.requestNanos + MAX_RESPONSE_WAIT_NANOS);
         if (isAvailable()) wakeLimiters(suspendedLimiters, MAX_WAKE_UPS_PER_MILLISECOND);
         if (!suspendedLimiters.isEmpty() && !isResponseOverdue())
             timer.scheduleBy(Math.max(retryNanos, context.getNanos() + MILLISECOND));
@@ -144,20 +181,18 @@ final class PermitPool {
     /** Asks for twice as many permits as were last used, so that a steady flow needs few round trips. */
     private void sendRequest() {
         long requestedCount = demandCount == 0 ? 0 : Math.max(demandCount, 2L * (grantedCount - unusedCount));
-        PermitRequest request = PermitRequest.newBuilder()
-                .setLimit(key.limit())
-                .setHolderId(holderId)
-                .setSequence(++sequence)
+        PermitRequest.Builder builder = PermitRequest.newBuilder()
                 .setReturnedCount(unusedCount + outdatedCount)
                 .setPendingCount(countPendingPermits())
-                .setRequestedCount((int) Math.min(requestedCount, MAX_REQUESTED_COUNT))
-                .build();
+                .setRequestedCount((int) Math.min(requestedCount, MAX_REQUESTED_COUNT));
+        int limitShard = completeRequest(builder);
+        PermitRequest request = builder.build();
         grantedCount = 0;
         unusedCount = 0;
         outdatedCount = 0;
         isRequestInFlight = true;
         grant = new Grant(context.getNanos());
-        source.requestPermits(bucketShard, request, response -> applyResponse(request, response));
+        source.requestPermits(limitShard, request, response -> applyResponse(request, response));
     }
 
     private void applyResponse(PermitRequest request, Optional<PermitResponse> response) {
@@ -165,19 +200,25 @@ final class PermitPool {
         isRequestInFlight = false;
         grantedCount = response.map(PermitResponse::getGrantedCount).orElse(0);
         unusedCount = grantedCount;
-        isHolder = grantedCount > 0 || request.getPendingCount() > 0;
         long retryDelayNanos = response.map(PermitResponse::getRetryDelayNanos).orElse(FAILURE_RETRY_DELAY_NANOS);
         retryNanos = Math.max(retryNanos, nowNanos + retryDelayNanos);
-        waiterExpiryNanos =
-                nowNanos + response.map(PermitResponse::getReservationNanos).orElse(retryDelayNanos);
         // On a slow network, credits take as long to arrive as permits.
         long keepNanos = Math.max(MIN_KEEP_NANOS, 2 * (nowNanos - grant.requestNanos));
-        keepDeadlineNanos = Math.min(nowNanos + keepNanos, grant.getDeadlineNanos());
-        wakeAwaitingLimiters();
+        boolean isUnlimited = response.map(PermitResponse::getIsUnlimited).orElse(false);
+        keepDeadlineNanos = Math.min(isUnlimited ? Long.MAX_VALUE : nowNanos + keepNanos, grant.getDeadlineNanos());
+        onResponse(request, response);
+        isPersisting = grantedCount == 0 && demandCount > 0 && response.filter(this::isWorthRepeating).isPresent();
+        if (!isPersisting) wakeAwaitingLimiters();
         advance();
     }
 
+    private boolean isWorthRepeating(PermitResponse refusal) {
+        long endNanos = refusal.getIsCounting() ? demandStartNanos + MAX_RESPONSE_WAIT_NANOS : persistenceEndNanos;
+        return context.getNanos() + Math.max(refusal.getRetryDelayNanos(), refusal.getExpectedWaitNanos()) < endNanos;
+    }
+
     private void wakeAwaitingLimiters() {
+        isPersisting = false;
         demandCount = 0;
         wakeLimiters(awaitingLimiters, awaitingLimiters.size());
     }
@@ -200,6 +241,10 @@ final class PermitPool {
         /** Returns the time before which a lease must start. */
         long getDeadlineNanos() {
             return requestNanos + TokenBucket.PERMIT_VALIDITY_NANOS;
+        }
+
+        PermitPool getPool() {
+            return PermitPool.this;
         }
 
         void endPermit(boolean isUsed) {

@@ -82,11 +82,7 @@ public final class TokenBucket {
         holdersById.put(holderId, holder.build());
         int returnedCount = isRepeat ? 0 : Math.min(request.getReturnedCount(), previous.getReturnableCount());
         addTokens(returnedCount);
-        if (previous.getGrantedCount() > 0 && waiters.containsWaiter(holderId)) {
-            // A waiter returns its whole grant if its credit has gone to another queue meanwhile.
-            if (returnedCount >= previous.getGrantedCount()) reserveGrant(holderId, 0, response);
-            else waiters.removeWaiter(holderId);
-        }
+        waiters.settleGrant(holderId, previous.getGrantedCount(), returnedCount, refillNanos, response);
         if (request.getRequestedCount() > 0) grantPermits(holderId, request.getRequestedCount(), response);
         int keptCount = Math.min(request.getPendingCount(), previous.getReturnableCount() - returnedCount);
         holder.setGrantedCount(response.getGrantedCount()).setReturnableCount(keptCount + response.getGrantedCount());
@@ -108,12 +104,7 @@ public final class TokenBucket {
             return;
         }
         long delayNanos = Math.max(MIN_RETRY_DELAY_NANOS, Math.min(MAX_RETRY_DELAY_NANOS, toRefillNanos(missingCount)));
-        reserveGrant(holderId, delayNanos, response);
-    }
-
-    private void reserveGrant(long holderId, long retryDelayNanos, PermitResponse.Builder response) {
-        long expiryNanos = waiters.reserveGrant(holderId, refillNanos + retryDelayNanos);
-        response.setRetryDelayNanos(retryDelayNanos).setReservationNanos(expiryNanos - refillNanos);
+        waiters.reserveGrant(holderId, refillNanos, delayNanos, response.setExpectedWaitNanos(toRefillNanos(missingCount)));
     }
 
     private void refill(VersionedRate knownRate, long shardNanos) {

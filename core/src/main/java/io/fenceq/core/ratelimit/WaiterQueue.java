@@ -1,5 +1,6 @@
 package io.fenceq.core.ratelimit;
 
+import io.fenceq.core.proto.PermitResponse;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The holders that a {@link TokenBucket} has refused and that have used no permit since, oldest first. Each has a
+ * The holders that a {@link TokenBucket} or a {@link LeaseLedger} has refused and that have used no permit since, oldest first. Each has a
  * reservation until shortly after its retry delay. A holder asks only with a worker's credit, which a busy worker offers
  * later than that. Such a late waiter keeps its position, and if it is late repeatedly, its reservations last long enough.
  */
@@ -18,8 +19,11 @@ final class WaiterQueue {
     /** How long after its retry delay a reservation lasts at least. */
     private static final long MIN_GRACE_NANOS = 200 * MILLISECOND;
 
-    /** Bounds how long a waiter that has left can withhold a token, and keeps its position after that. */
+    /** Bounds how long a waiter that has left can withhold a permit. */
     private static final long MAX_GRACE_NANOS = 30 * SECOND;
+
+    /** How long a waiter keeps its position after its reservation. */
+    private static final long MAX_ABSENCE_NANOS = 3_600 * SECOND;
 
     /** A reserved token can stop a small bucket, so a single late request does not extend the reservations. */
     private static final int MIN_LATE_COUNT = 2;
@@ -43,15 +47,22 @@ final class WaiterQueue {
     }
 
     void removeAbsentWaiters(long nowNanos) {
-        waitersById.values().removeIf(waiter -> waiter.getExpiryNanos() + MAX_GRACE_NANOS <= nowNanos);
+        waitersById.values().removeIf(waiter -> waiter.getExpiryNanos() + MAX_ABSENCE_NANOS <= nowNanos);
     }
 
-    void removeWaiter(long holderId) {
-        waitersById.remove(holderId);
+    /** Removes a waiter that has used its previous grant. It returns all of that if its credit has gone to another queue meanwhile. */
+    void settleGrant(long holderId, int grantedCount, int returnedCount, long nowNanos, PermitResponse.Builder response) {
+        if (grantedCount == 0 || !waitersById.containsKey(holderId)) return;
+        if (returnedCount >= grantedCount) reserveGrant(holderId, nowNanos, 0, response);
+        else waitersById.remove(holderId);
     }
 
-    boolean containsWaiter(long holderId) {
-        return waitersById.containsKey(holderId);
+    /** Returns the holders that have a reservation, oldest first. */
+    List<Long> listReservations(long nowNanos) {
+        return waitersById.values().stream()
+                .filter(waiter -> waiter.getExpiryNanos() > nowNanos)
+                .map(Waiter::getHolderId)
+                .toList();
     }
 
     int countEarlierReservations(long holderId, long nowNanos) {
@@ -76,17 +87,17 @@ final class WaiterQueue {
         waitersById.put(holderId, updated.build());
     }
 
-    /** Reserves a grant for a holder that may ask again at {@code retryNanos}, and returns when that reservation ends. */
-    long reserveGrant(long holderId, long retryNanos) {
+    /** Reserves a grant for a holder that may ask again after {@code retryDelayNanos}, and says so in {@code response}. */
+    void reserveGrant(long holderId, long nowNanos, long retryDelayNanos, PermitResponse.Builder response) {
         Waiter waiter = waitersById.getOrDefault(holderId, Waiter.getDefaultInstance());
-        long expiryNanos = retryNanos + computeGraceNanos(waiter);
+        long expiryNanos = nowNanos + retryDelayNanos + computeGraceNanos(waiter);
         waitersById.put(
                 holderId,
                 waiter.toBuilder()
                         .setHolderId(holderId)
                         .setExpiryNanos(expiryNanos)
                         .build());
-        return expiryNanos;
+        response.setRetryDelayNanos(retryDelayNanos).setReservationNanos(expiryNanos - nowNanos);
     }
 
     private static long computeGraceNanos(Waiter waiter) {

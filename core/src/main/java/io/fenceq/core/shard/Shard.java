@@ -195,6 +195,7 @@ public final class Shard {
 
     public void open() {
         isLoaded = true;
+        partitions.countLimitedLeases();
         boolean hasDelayedTasks = hasTasks(TaskState.DELAYED);
         lifecycle.deadlines.start(hasDelayedTasks, hasTasks(TaskState.SCHEDULED), leaseScanner::recordOmittedLease);
         if (hasTasks(TaskState.LEASED)) leaseScanner.loadInheritedLeases();

@@ -53,6 +53,7 @@ public final class Checkers {
                 new ScheduledTasks(scheduler),
                 new DeduplicationWindows(state, scheduler, () -> areClocksAccurate),
                 new RateLimits(state, scheduler, () -> areClocksAccurate),
+                new LeaseLimits(state, scheduler, () -> areClocksAccurate),
                 noStarvedQueue,
                 fairTurns,
                 new InheritedPriorities(),

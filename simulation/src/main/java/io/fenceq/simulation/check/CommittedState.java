@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** What the store has committed, decoded from the mutations of each commit. */
 public final class CommittedState {
     private static final Set<Byte> UNDECODED_EXPIRING_TABLES =
-            Set.of(RowKeys.DEDUPLICATION, RowKeys.BUCKET, RowKeys.RETIRED_COUNT, RowKeys.RETIRED_HASHES);
+            Set.of(RowKeys.DEDUPLICATION, RowKeys.BUCKET, RowKeys.LEASE_LEDGER, RowKeys.SHARED_LEASE_LEDGER, RowKeys.RETIRED_COUNT, RowKeys.RETIRED_HASHES);
 
     final List<CommittedShard> shards;
     final CommittedFeeds feeds = new CommittedFeeds();

@@ -1,5 +1,6 @@
 package io.fenceq.simulation.check;
 
+import java.util.function.Predicate;
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
@@ -93,9 +94,10 @@ final class NoStarvedQueue implements Invariant {
     /** Returns the scopes of {@code queue} that have ready tasks, and ends the waits of the others. */
     private List<Scope> listReadyScopes(QueueDescriptor queue) {
         List<Scope> scopes = new ArrayList<>();
+        boolean mayLease = !isAtLeaseLimit(queue);
         for (CommittedShard shard : state.shards) {
             var scope = new Scope(queue.getQueueId(), shard);
-            if (hasReadyTasks(shard.partitionsByQueueId.get(queue.getQueueId()))) scopes.add(scope);
+            if (mayLease && hasReadyTasks(shard.partitionsByQueueId.get(queue.getQueueId()))) scopes.add(scope);
             else waitsByScope.remove(scope);
         }
         var queueScope = new Scope(queue.getQueueId(), null);
@@ -113,6 +115,21 @@ final class NoStarvedQueue implements Invariant {
                 : 1;
     }
 
+    private boolean isAtLeaseLimit(QueueDescriptor queue) {
+        RateLimitRecord shared = state.rateLimitsByName.get(queue.getSettings().getRateLimit());
+        return isAtLeaseLimit(queue.getSettings().getMaxLeased(), other -> other.getQueueId() == queue.getQueueId())
+                || (shared != null && isAtLeaseLimit(
+                        shared.getRate().getMaxLeased(), other -> other.getSettings().getRateLimit().equals(shared.getName())));
+    }
+
+    private boolean isAtLeaseLimit(int maxLeased, Predicate<QueueDescriptor> isIncluded) {
+        return maxLeased > 0 && maxLeased <= state.shards.stream()
+                .flatMap(shard -> shard.partitionsByQueueId.values().stream())
+                .filter(partition -> isIncluded.test(partition.queue()))
+                .mapToLong(partition -> partition.record().getTaskCounts(TaskState.LEASED_VALUE))
+                .sum();
+    }
+
     private static boolean hasReadyTasks(CommittedShard.@Nullable QueuePartition partition) {
         return partition != null
                 && !partition.queue().getSettings().getPaused()
@@ -125,7 +142,7 @@ final class NoStarvedQueue implements Invariant {
         double rate = queue.getSettings().getMaxDispatchPerSecond();
         double seconds = rate > 0 ? 1 / rate : 0;
         RateLimitRecord limit = state.rateLimitsByName.get(queue.getSettings().getRateLimit());
-        if (limit != null) seconds += limit.getQueueCount() / limit.getRate().getPerSecond();
+        if (limit != null && limit.getRate().getPerSecond() > 0) seconds += limit.getQueueCount() / limit.getRate().getPerSecond();
         return (long) (seconds * SECOND);
     }
 }

@@ -86,7 +86,7 @@ final class RateLimits implements Invariant {
         periodsByName.getOrDefault(queue.getSettings().getRateLimit(), List.of()).stream()
                 .filter(period -> period.commitMillis <= leaseMillis)
                 .findFirst()
-                .filter(period -> period.startMillis <= leaseMillis)
+                .filter(period -> period.startMillis <= leaseMillis && period.limit.rate > 0)
                 .ifPresent(period -> addLease(period.limit, leaseMillis));
     }
 

@@ -97,7 +97,7 @@ final class Operator {
                     .toList();
             QueueSettings settings = queue.getSettings();
             if (settings.getPaused()
-                    || settings.getMaxDispatchPerSecond() > 0
+                    || settings.getMaxDispatchPerSecond() > 0 || settings.getMaxLeased() > 0
                     || !settings.getRateLimit().isEmpty()
                     || cluster.getState().hasOutdatedPartition(queue)) {
                 Request.Builder request = Request.newBuilder();
@@ -105,7 +105,7 @@ final class Operator {
                         .setQueue(queue.getName())
                         .getSettingsBuilder()
                         .setPaused(false)
-                        .setMaxDispatchPerSecond(0)
+                        .setMaxDispatchPerSecond(0).setMaxLeased(0)
                         .setRateLimit("");
                 submit(request);
             }
@@ -198,7 +198,8 @@ final class Operator {
     private void updateQueue(Request.Builder request) {
         QueueSettings.Builder settings =
                 request.getUpdateQueueBuilder().setQueue(drawQueue()).getSettingsBuilder();
-        switch (scheduler.getRandom().nextInt(4)) {
+        switch (scheduler.getRandom().nextInt(5)) {
+            case 3 -> settings.setMaxLeased(queueSet.drawMaxLeased());
             case 2 -> settings.setPriority(queueSet.drawPriority());
             case 0 -> settings.setMaxDispatchPerSecond(scheduler.drawElement(List.of(0, 20, 500)));
             case 1 -> settings.setMaxAttempts(scheduler.getRandom().nextInt(4));
@@ -212,7 +213,7 @@ final class Operator {
             hasSetRateLimit = true;
             request.getSetRateLimitBuilder()
                     .setRateLimit(name)
-                    .setMaxDispatchPerSecond(scheduler.drawElement(List.of(0.5, 3.0, 20.0)));
+                    .setMaxDispatchPerSecond(scheduler.drawElement(List.of(0.0, 0.5, 3.0, 20.0))).setMaxLeased(queueSet.drawMaxLeased());
         } else if (scheduler.drawChance(0.1)) {
             request.getDeleteRateLimitBuilder().setRateLimit(name);
         } else {

@@ -30,6 +30,7 @@ final class QueueSet {
     private final double nextStepRate;
     private final double fairnessKeyRate;
     private final List<Integer> priorities;
+    private final List<Integer> leaseLimits;
     private final boolean areClocksAccurate;
 
     QueueSet(Scheduler scheduler, int shardCount, Profile profile, boolean areClocksAccurate) {
@@ -41,6 +42,7 @@ final class QueueSet {
         delayRate = scheduler.drawElement(List.of(0.0, 0.05, 0.5));
         nextStepRate = scheduler.drawElement(List.of(0.0, 0.1, 0.5));
         priorities = scheduler.drawElement(List.of(List.of(0), List.of(0, 0, 1, 7, 100)));
+        leaseLimits = scheduler.drawElement(List.of(List.of(0), List.of(0, 1, 2, 5)));
         fairnessKeyRate = scheduler.drawElement(List.of(0.0, 0.1, 0.9));
         for (int group = scheduler.getRandom().nextInt(3); group >= 0; group--) {
             int partitionCount = drawPartitionCount();
@@ -76,7 +78,7 @@ final class QueueSet {
                         .setDeadLetter(scheduler.drawChance(0.3))
                         .setRetryInitialMillis(scheduler.drawElement(List.of(1L, 50L)))
                         .setRetryMaxMillis(500)
-                        .setPriority(drawPriority())
+                        .setPriority(drawPriority()).setMaxLeased(drawMaxLeased())
                         .setTaskKeyRetentionMillis(scheduler.drawElement(List.of(10_000L, 86_400_000L, -1L))))
                 .build();
     }
@@ -144,6 +146,10 @@ final class QueueSet {
     /** The times are coarse, so that some are equal and some have passed. */
     long drawScheduleAt() {
         return (scheduler.getWallClockMillis() / 500 + scheduler.getRandom().nextInt(4)) * 500;
+    }
+
+    int drawMaxLeased() {
+        return scheduler.drawElement(leaseLimits);
     }
 
     int drawPriority() {

@@ -1,7 +1,7 @@
 package io.fenceq.verification.history;
 
 /** Relates durations that a server measures to the checker's clock. */
-final class ServerTime {
+public final class ServerTime {
     /** Allows for servers that count whole milliseconds. */
     private static final long ROUNDING_TOLERANCE_NANOS = 3_000_000;
 
@@ -11,7 +11,7 @@ final class ServerTime {
     private ServerTime() {}
 
     /** Returns the earliest time at which a server's timer of {@code millis}, set after {@code nanos}, can fire. */
-    static long addMillis(long nanos, long millis) {
+    public static long addMillis(long nanos, long millis) {
         return nanos + millis * MIN_NANOS_PER_SERVER_MILLI - ROUNDING_TOLERANCE_NANOS;
     }
 }

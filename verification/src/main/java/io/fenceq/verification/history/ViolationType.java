@@ -32,6 +32,8 @@ public enum ViolationType {
     EXCESS_HAND_OUT("dispatch"),
     /** More leases started within some period than a rate limit allows. */
     EXCEEDED_RATE_LIMIT("dispatch"),
+    /** More tasks were leased at one time than maxLeased allows. */
+    EXCEEDED_LEASE_LIMIT("dispatch"),
     /** A task waited although its fairness key or its priority gave it the turn. */
     MISSED_TURN("dispatch"),
     /** A change feed skipped, repeated or reordered an event, or lacks a task. */

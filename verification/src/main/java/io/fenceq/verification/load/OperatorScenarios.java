@@ -69,6 +69,8 @@ final class OperatorScenarios {
             FlowScenarios::scheduleTasks,
             SchedulingScenarios::alternateFairnessKeys,
             SchedulingScenarios::inheritPriority,
+            SchedulingScenarios::limitLeases,
+            SchedulingScenarios::shareLeaseLimit,
             OperatorScenarios::cancelLeasedTask);
 
     OperatorScenarios(RunContext context, ProblemCaller caller) {

@@ -34,6 +34,7 @@ final class QueueAdmin {
 
     void createQueues() throws IOException, InterruptedException {
         Workload.Queues queues = context.workload().queues();
+        Workload.Scheduling scheduling = context.workload().scheduling();
         Futures.runAll(queues.count(), MAX_CONCURRENT_REQUESTS, progressTimeout, "create the queues", index -> {
             var request = CreateQueueRequest.newBuilder()
                     .setQueue(context.codec().getQueueName(index))
@@ -43,7 +44,8 @@ final class QueueAdmin {
                             .setLeaseMillis(queues.leaseMillis())
                             .setDeadLetter(context.workload().hasOperator() && Operator.isDeadLettering(index)));
             request.getSettingsBuilder()
-                    .setPriority(index % context.workload().scheduling().priorityCount());
+                    .setPriority(index % scheduling.priorityCount());
+            if (index < scheduling.limitedQueueCount()) request.getSettingsBuilder().setMaxLeased(scheduling.maxLeased());
             if (queues.taskKeyRetentionMillis() > 0) {
                 request.getSettingsBuilder().setTaskKeyRetentionMillis(queues.taskKeyRetentionMillis());
             }

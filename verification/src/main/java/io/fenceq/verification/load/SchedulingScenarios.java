@@ -1,5 +1,9 @@
 package io.fenceq.verification.load;
 
+import static io.fenceq.verification.history.ViolationType.EXCEEDED_LEASE_LIMIT;
+import io.fenceq.verification.history.ServerTime;
+import io.fenceq.protocol.v1.ErrorCode;
+import java.util.ArrayList;
 import static io.fenceq.verification.history.ViolationType.MISSED_TURN;
 import static io.fenceq.verification.history.ViolationType.REORDERED_TASK;
 import static io.fenceq.verification.history.ViolationType.WRONG_STATUS;
@@ -12,10 +16,13 @@ import io.fenceq.protocol.v1.Request;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The {@link OperatorScenarios scenarios} of the order in which ready tasks are leased. */
+/** The {@link OperatorScenarios scenarios} of the order in which ready tasks are leased, and of the limits on their number. */
 final class SchedulingScenarios {
     private static final List<String> BATCH_KEYS =
             IntStream.rangeClosed('a', 'z').mapToObj(Character::toString).toList();
+
+    private static final int PARTITION_COUNT = 3;
+    private static final int MAX_LEASED = 3;
 
     private SchedulingScenarios() {}
 
@@ -43,6 +50,49 @@ final class SchedulingScenarios {
         queue.drainTaskKeys();
         urgentQueue.drainTaskKeys();
         urgentQueue.deleteQueue();
+    }
+
+    static void limitLeases(ScenarioQueue queue) throws InterruptedException {
+        queue.createQueue(PARTITION_COUNT);
+        queue.updateSettings(QueueSettings.newBuilder().setMaxLeased(MAX_LEASED));
+        checkLeaseLimit(List.of(queue));
+    }
+
+    static void shareLeaseLimit(ScenarioQueue queue) throws InterruptedException {
+        Request.Builder request = Request.newBuilder();
+        request.getSetRateLimitBuilder().setRateLimit(queue.name).setMaxLeased(MAX_LEASED);
+        queue.call(request);
+        queue.createQueue(PARTITION_COUNT);
+        List<ScenarioQueue> queues = List.of(queue, queue.createSibling());
+        for (ScenarioQueue member : queues) member.updateSettings(QueueSettings.newBuilder().setRateLimit(queue.name));
+        checkLeaseLimit(queues);
+        queues.get(1).deleteQueue();
+        queue.updateSettings(QueueSettings.newBuilder().setRateLimit(""));
+        request.getDeleteRateLimitBuilder().setRateLimit(queue.name);
+        queue.call(request, ErrorCode.RATE_LIMIT_NOT_FOUND);
+    }
+
+    /** Lets the leases expire. Each lasts at least from its hand-out until its duration after the start of its poll. */
+    private static void checkLeaseLimit(List<ScenarioQueue> queues) throws InterruptedException {
+        for (int index = 0; index < queues.size(); index++)
+            queues.get(index).enqueueTasks(BATCH_KEYS.subList(8 * index, 8 * (index + 1)));
+        List<Long> endNanosOfLeases = new ArrayList<>();
+        int leaseCount = 0;
+        for (int pollIndex = 0; leaseCount < 2 * MAX_LEASED; pollIndex++) {
+            long sentNanos = System.nanoTime();
+            for (LeasedTask task : queues.get(pollIndex % queues.size()).leaseTasks(100)) {
+                endNanosOfLeases.add(ServerTime.addMillis(sentNanos, task.getLeaseMillis()));
+                leaseCount++;
+            }
+            long receivedNanos = System.nanoTime();
+            endNanosOfLeases.removeIf(endNanos -> endNanos <= receivedNanos);
+            checkEqual(
+                    EXCEEDED_LEASE_LIMIT,
+                    "whether " + endNanosOfLeases.size() + " leases comply with maxLeased=" + MAX_LEASED,
+                    true,
+                    endNanosOfLeases.size() <= MAX_LEASED);
+        }
+        for (ScenarioQueue queue : queues) queue.drainTaskKeys();
     }
 
     /** Requires a lease of {@code taskKey} among the next {@code leaseCount}. A fault may lose its hand-out. */

@@ -173,11 +173,13 @@ public record Workload(
         }
     }
 
-    /** Half of the tasks have the first fairness key. Queue {@code i} has the priority {@code i % priorityCount}. */
-    public record Scheduling(int fairnessKeyCount, int priorityCount) {
-        static final Scheduling NONE = new Scheduling(0, 1);
+    /** Half of the tasks have the first fairness key. Queue {@code i} has the priority {@code i % priorityCount}, and the limit {@code maxLeased} if {@code i < limitedQueueCount}. */
+    public record Scheduling(int fairnessKeyCount, int priorityCount, int limitedQueueCount, int maxLeased) {
+        static final Scheduling NONE = new Scheduling(0, 1, 0, 1_000);
 
         public Scheduling {
+            checkRange("scheduling.maxLeased", maxLeased, 1, 1_000_000);
+            checkRange("scheduling.limitedQueueCount", limitedQueueCount, 0, 1_000_000);
             checkRange("scheduling.priorityCount", priorityCount, 1, 101);
             checkRange("scheduling.fairnessKeyCount", fairnessKeyCount, 0, 1_000_000_000);
         }

@@ -1,5 +1,7 @@
 package io.fenceq.core.gateway.request;
 
+import io.fenceq.protocol.v1.SetRateLimitRequest;
+import io.fenceq.core.ratelimit.LeaseLedger;
 import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_KEY_BYTES;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_NAME_LENGTH;
@@ -200,10 +202,7 @@ public final class RequestValidator {
             case GET_GROUP -> checkName("group", request.getGetGroup().getGroup());
             case LIST_EVENTS -> checkEventListing(request.getListEvents());
             case UPDATE_GROUP -> checkGroupUpdate(request.getUpdateGroup());
-            case SET_RATE_LIMIT -> {
-                checkName("rateLimit", request.getSetRateLimit().getRateLimit());
-                checkRate(request.getSetRateLimit().getMaxDispatchPerSecond());
-            }
+            case SET_RATE_LIMIT -> checkSharedLimit(request.getSetRateLimit());
             case GET_RATE_LIMIT ->
                 checkName("rateLimit", request.getGetRateLimit().getRateLimit());
             case DELETE_RATE_LIMIT ->
@@ -339,6 +338,16 @@ public final class RequestValidator {
         checkLabels(creation.getLabelsMap());
     }
 
+    private static void checkSharedLimit(SetRateLimitRequest update) {
+        checkName("rateLimit", update.getRateLimit());
+        if (!update.hasMaxLeased() || update.getMaxDispatchPerSecond() != 0) checkRate(update.getMaxDispatchPerSecond());
+        checkMaxLeased(update.getMaxLeased());
+    }
+
+    private static void checkMaxLeased(int maxLeased) {
+        checkRange("maxLeased", Integer.toUnsignedLong(maxLeased), 0, LeaseLedger.MAX_LEASED);
+    }
+
     private static void checkSettings(QueueSettings settings) {
         if (settings.hasLeaseMillis()) checkLease(settings.getLeaseMillis());
         checkRange("maxAttempts", Integer.toUnsignedLong(settings.getMaxAttempts()), 0, Integer.MAX_VALUE);
@@ -350,6 +359,7 @@ public final class RequestValidator {
             checkRange("taskKeyRetentionMillis", retentionMillis, MIN_RETENTION_MILLIS, MAX_RETENTION_MILLIS);
         }
         checkRange("priority", Integer.toUnsignedLong(settings.getPriority()), 0, Priorities.MAX_PRIORITY);
+        checkMaxLeased(settings.getMaxLeased());
         if (settings.getMaxDispatchPerSecond() != 0) checkRate(settings.getMaxDispatchPerSecond());
         if (!settings.getRateLimit().isEmpty()) checkName("rateLimit", settings.getRateLimit());
     }

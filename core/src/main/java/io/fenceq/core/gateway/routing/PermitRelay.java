@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway.routing;
 
+import io.fenceq.core.proto.LeaseLimitNotice;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.environment.RoleExecutor;
 import io.fenceq.core.proto.PermitRequest;
@@ -19,5 +20,13 @@ public record PermitRelay(Router router, RoleExecutor gatewayExecutor, RoleExecu
                 new Call(router.context, Principal.ANONYMOUS, failure -> reply.accept(Optional.empty())),
                 ShardRequest.newBuilder().setShard(shard).setRequestPermits(request),
                 response -> reply.accept(Optional.of(response.getPermits()))));
+    }
+
+    @Override
+    public void sendNotice(int shard, LeaseLimitNotice notice) {
+        gatewayExecutor.execute(() -> router.send(
+                new Call(router.context, Principal.ANONYMOUS, failure -> {}),
+                ShardRequest.newBuilder().setShard(shard).setLeaseLimitNotice(notice),
+                response -> {}));
     }
 }

@@ -170,6 +170,7 @@ public final class CatalogOperation extends RequestOperation {
                 .setMaxDispatchPerSecond(current.getMaxDispatchPerSecond())
                 .setRateLimit(current.getRateLimit())
                 .setPriority(current.getPriority())
+                .setMaxLeased(current.getMaxLeased())
                 .mergeFrom(creation.getSettings())
                 .build();
         return QueueSettings.getDescriptor().getFields().stream()

@@ -69,9 +69,9 @@ public final class RateLimitOperation extends RequestOperation {
                     ? RateLimitRecord.newBuilder().setName(update.getRateLimit())
                     : previous.toBuilder();
             // Unlike a counter in the row, a task ID also exceeds the version in a deleted limit's bucket.
-            limit.getRateBuilder()
-                    .setVersion(shard.tenure.allocateTaskId())
-                    .setPerSecond(update.getMaxDispatchPerSecond());
+            var rate = limit.getRateBuilder().setVersion(shard.tenure.allocateTaskId());
+            if (update.hasMaxDispatchPerSecond()) rate.setPerSecond(update.getMaxDispatchPerSecond());
+            if (update.hasMaxLeased()) rate.setMaxLeased(update.getMaxLeased());
             row.setValue(limit.build());
             recordChange(change, ChangeRecord.newBuilder());
         }
@@ -127,7 +127,7 @@ public final class RateLimitOperation extends RequestOperation {
         return RateLimit.newBuilder()
                 .setRateLimit(limit.getName())
                 .setMaxDispatchPerSecond(limit.getRate().getPerSecond())
-                .setQueueCount(limit.getQueueCount())
+                .setMaxLeased(limit.getRate().getMaxLeased()).setQueueCount(limit.getQueueCount())
                 .build();
     }
 }

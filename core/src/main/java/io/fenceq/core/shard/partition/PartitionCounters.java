@@ -35,6 +35,10 @@ public final class PartitionCounters {
             checkState(count >= 0, "queueId=%s has a negative count of state=%s", partition.getQueueId(), from);
         }
         taskCounts[to.getNumber()]++;
+        if ((from == TaskState.LEASED) != (to == TaskState.LEASED) && partition.hasLimitedLeases()) {
+            if (to == TaskState.LEASED) partition.partitions.leaseLimits.addNewLease(partition.getDescriptor());
+            else partition.partitions.leaseLimits.removeLeases(partition.getDescriptor(), 1);
+        }
         if (!hasUnfinishedTasks()) maxBodyKibibytes = 0;
         partition.markChanged();
     }

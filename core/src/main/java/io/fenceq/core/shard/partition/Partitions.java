@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.partition;
 
+import io.fenceq.core.ratelimit.ShardLeaseLimits;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.common.StepKey;
@@ -27,6 +28,7 @@ public final class Partitions {
     public final ResidentPartitions resident;
     public final MoveTracker moveTracker = new MoveTracker();
     public final EvictedPartitions evicted;
+    public final ShardLeaseLimits leaseLimits;
     final ShardStorage storage;
     final PartitionResources resources;
     final PartitionOperations operations;
@@ -46,6 +48,7 @@ public final class Partitions {
         this.listener = listener;
         idleRecords = new IdlePartitionCache(resources);
         resident = new ResidentPartitions(storage, operations, resources.partitionBudget);
+        leaseLimits = new ShardLeaseLimits(resources.permitPools, storage.tenure);
         evicted = new EvictedPartitions(this, resources.evictedQueues, storage.getShardId());
     }
 
@@ -116,6 +119,7 @@ public final class Partitions {
         } else if (partition.getPinCount() == 1
                 && partition.indexSequence <= storage.tenure.getConfirmedSequence()
                 && !partition.sharedDelay.hasOutdatedDelays
+                && !(partition.hasLimitedLeases() && partition.countTasks(TaskState.LEASED) > 0)
                 && !listener.isPartitionInDemand(partition)) {
             evicted.addPartition(partition);
             resident.evictPartition(partition);
@@ -130,7 +134,15 @@ public final class Partitions {
         listener.onPartitionRemoved(partition);
     }
 
+    /** Call when the shard opens, before any lease ends. No partition with limited leases has been evicted. */
+    public void countLimitedLeases() {
+        leaseLimits.open();
+        for (QueuePartition partition : resident.getPartitions())
+            leaseLimits.addExistingLeases(partition.getDescriptor(), partition.countTasks(TaskState.LEASED));
+    }
+
     public void close() {
+        leaseLimits.close();
         List.copyOf(partitionsByQueueId.values()).forEach(storage.rows::evict);
         idleRecords.clear();
         evicted.close();

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.partition;
 
+import io.fenceq.core.ratelimit.ShardLeaseLimits;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -167,6 +168,11 @@ public final class QueuePartition extends Row {
         return PermitPools.hasLimit(getSettings());
     }
 
+    /** Returns whether the partition's leases may count toward a limit on leased tasks. */
+    public boolean hasLimitedLeases() {
+        return ShardLeaseLimits.mayHaveLimit(getSettings());
+    }
+
     public int getIndex() {
         return Math.floorMod(
                 storage.getShardId() - descriptor.getGroup().getFirstShard(), storage.context.layout.getShardCount());
@@ -238,6 +244,8 @@ public final class QueuePartition extends Row {
 
     public void setDescriptor(QueueDescriptor newDescriptor) {
         QueueSettings oldSettings = getSettings();
+        partitions.leaseLimits.removeLeases(descriptor, countTasks(TaskState.LEASED));
+        partitions.leaseLimits.addExistingLeases(newDescriptor, countTasks(TaskState.LEASED));
         descriptor = Labels.removeLabels(newDescriptor);
         sharedDelay.onSettingsChanged(oldSettings);
         markChanged();

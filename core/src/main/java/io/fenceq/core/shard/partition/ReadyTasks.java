@@ -26,6 +26,9 @@ public final class ReadyTasks {
     static final long NO_READY_TASK = Long.MAX_VALUE;
     static final long UNKNOWN_READY_TIME = Long.MIN_VALUE;
 
+    /** A poll fails if its pull is not answered within 5 s after its wait. */
+    private static final long MAX_POLL_WAIT_NANOS = 3_000 * MILLISECOND;
+
     private final Partitions partitions;
     private final QueuePartition partition;
     private final ReadyIndex allTasks;
@@ -70,8 +73,8 @@ public final class ReadyTasks {
         return limiter != null && limiter.hasRequestedPermit();
     }
 
-    public boolean isSkippedBySharedLimit() {
-        return limiter != null && limiter.isSkipped();
+    public boolean needsHeldCredit() {
+        return limiter != null && limiter.needsHeldCredit();
     }
 
     /** Returns whether the partition has a task that needs a permit, and may stay in memory until it has one. */
@@ -89,7 +92,7 @@ public final class ReadyTasks {
         Permit permit = null;
         if (partition.hasRateLimit() && index.peekFirst() != null) {
             permit = getLimiter()
-                    .tryAcquirePermit(Math.min(countTasks(), grant.getPull().getCredits()));
+                    .tryAcquirePermit(Math.min(countTasks(), grant.getPull().getCredits()), grant.getPull().getAllowsPrefetch() ? Long.MAX_VALUE : MAX_POLL_WAIT_NANOS);
             if (permit == null) return false;
         }
         IndexEntry pointer = index.takeFirst();
@@ -271,7 +274,7 @@ public final class ReadyTasks {
 
     private PartitionLimiter getLimiter() {
         if (limiter == null)
-            limiter = partitions.resources.permitPools.createLimiter(partition.getDescriptor(), this::notifyListener);
+            limiter = PartitionLimiter.createForAttempts(partitions.leaseLimits, partition.getDescriptor(), this::notifyListener);
         return limiter;
     }
 

@@ -1,5 +1,8 @@
 package io.fenceq.core.shard.request;
 
+import org.jspecify.annotations.Nullable;
+import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
+import io.fenceq.core.proto.QueueDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -46,6 +49,7 @@ final class ReceiptOperation extends RequestOperation {
 
     private final Request clientRequest;
     private final Receipt receipt;
+    private @Nullable LeaseRestoration restoration;
 
     ReceiptOperation(Shard shard, ShardCall call) {
         super(shard, call);
@@ -235,12 +239,18 @@ final class ReceiptOperation extends RequestOperation {
         if (isHandOut && !checkHandOut(task)) return;
         if (extension.getReturnTask()) requireBody(task);
         if (isWaiting()) return;
+        Permit permit = null;
+        if (task.getState() != TaskState.LEASED && shard.getPartition(task).hasLimitedLeases()) {
+            permit = requirePermit(shard.getPartition(task).getDescriptor());
+            if (permit == null) return;
+        }
         if (!isHandOut) shard.lifecycle.setAttemptConfirmed(task, true);
         long leaseMillis = extension.hasLeaseMillis() ? extension.getLeaseMillis() : task.record.leaseMillis;
         if (extension.getAllowShortening())
             shard.lifecycle.replaceLease(task, leaseMillis, computeExtensionId(extension.getRequestIdBytes()));
         // A hand-out needs its lease even if it is a copy that replaceLease ignores.
         if (!extension.getAllowShortening() || isHandOut) shard.lifecycle.extendLease(task, leaseMillis);
+        if (permit != null) permit.end(/* isUsed= */ task.getState() == TaskState.LEASED);
         var response = ExtendLeaseResponse.newBuilder()
                 .setReceipt(task.createReceipt().format())
                 .setLeaseMillis(leaseMillis);
@@ -249,6 +259,19 @@ final class ReceiptOperation extends RequestOperation {
         if (task.body != null)
             shard.tenure.afterCommit(() -> task.releaseBodyIfLeased(receipt.taskId(), receipt.attempt()));
         replyAfterCommit(Response.newBuilder().setExtendLease(response));
+    }
+
+    private @Nullable Permit requirePermit(QueueDescriptor queue) {
+        if (restoration == null || restoration.queue.getVersion() != queue.getVersion()) {
+            onEnded();
+            restoration = new LeaseRestoration(this, queue);
+        }
+        return restoration.requirePermit();
+    }
+
+    @Override
+    protected void onEnded() {
+        if (restoration != null) restoration.close();
     }
 
     /** Returns whether the attempt may be handed out again. Otherwise the operation is waiting or has been answered. */

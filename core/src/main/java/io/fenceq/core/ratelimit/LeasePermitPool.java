@@ -1,0 +1,77 @@
+package io.fenceq.core.ratelimit;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.proto.PermitRequest;
+import io.fenceq.core.proto.PermitResponse;
+import java.util.Optional;
+
+/** The permits that one shard holds from one {@link LeaseLedger}. Each request also reports the shard's leases. */
+final class LeasePermitPool extends PermitPool {
+    /** Lets the credits that the end of a lease attracts arrive, so that one request reports that end and asks for a permit. */
+    private static final long REPORT_DELAY_NANOS = MILLISECOND;
+
+    private final LimitedLeases leases;
+    private long reportNanos = NO_REPORT;
+
+    /** Whether the ledger counts permits of this pool, which may have become leases since. */
+    private boolean isHolder;
+
+    /** Whether a permit may have become free since the latest request was sent. */
+    private boolean isWoken;
+
+    LeasePermitPool(LimitedLeases leases, boolean isForSkipped) {
+        super(leases.shard.pools.context, leases.shard.pools.getSource(), isForSkipped);
+        this.leases = leases;
+    }
+
+    void requestReport() {
+        scheduleReport(REPORT_DELAY_NANOS);
+    }
+
+    /** The ledger would count a permit twice if the shard's other pool reported its lease. */
+    void reportUsedPermits() {
+        if (isHolder) requestReport();
+    }
+
+    void wake() {
+        isWoken = true;
+        endRetryDelay();
+    }
+
+    boolean isIdle() {
+        return limiterCount == 0 && !isRequestInFlight() && !hasPendingPermits() && getReportNanos() == NO_REPORT;
+    }
+
+    @Override
+    void release() {
+        limiterCount--;
+    }
+
+    @Override
+    long getReportNanos() {
+        if (!leases.shard.isOpen()) return NO_REPORT;
+        return leases.isCounted && hasUnusedPermits() ? 0 : reportNanos;
+    }
+
+    @Override
+    int completeRequest(PermitRequest.Builder request) {
+        reportNanos = NO_REPORT;
+        isWoken = false;
+        return leases.completeRequest(this, request);
+    }
+
+    @Override
+    void onResponse(PermitRequest request, Optional<PermitResponse> response) {
+        isHolder = request.getPendingCount() > 0 || hasUnusedPermits();
+        if (response.isEmpty()) scheduleReport(FAILURE_RETRY_DELAY_NANOS);
+        else leases.isCounted = !response.get().getIsUnlimited();
+        if (!leases.isCurrent(request.getLimit())) discardUnusedPermits();
+        if (isWoken) endRetryDelay();
+    }
+
+    private void scheduleReport(long delayNanos) {
+        reportNanos = Math.min(reportNanos, context.getNanos() + delayNanos);
+        scheduleCheck();
+    }
+}

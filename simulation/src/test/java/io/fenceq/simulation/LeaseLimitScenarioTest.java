@@ -1,0 +1,195 @@
+package io.fenceq.simulation;
+
+import static io.fenceq.simulation.runtime.Scheduler.MILLI;
+import static io.fenceq.simulation.runtime.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.client.WorkerOptions;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.simulation.cluster.SimulatedBroker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The invariant {@code LeaseLimits} checks the upper bound throughout. These tests also require that a limit is used. */
+class LeaseLimitScenarioTest {
+    private static final String PAYOUTS = "bank.payouts";
+    private static final String REFUNDS = "bank.refunds";
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final Scenario scenario = new Scenario(3, 6, 1, /* limitFactor= */ 20);
+    private final Multiset<String> handledQueues = HashMultiset.create();
+    private final Multiset<Integer> handledPartitions = HashMultiset.create();
+
+    @ParameterizedTest(name = "isShared={0}, partitionCount={1}, maxLeased={2}")
+    @CsvSource({"false, 1, 5", "false, 6, 5", "false, 6, 1", "true, 1, 5", "true, 6, 5"})
+    void usesNearlyAllOfTheLimitInEveryPartition(boolean isShared, int partitionCount, int maxLeased) {
+        createQueue(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 150);
+        startWorker(PAYOUTS, 20, 200);
+
+        scenario.scheduler.runFor(4 * SECOND);
+
+        assertTrue(handledQueues.size() >= 17 * maxLeased, handledQueues::toString);
+        for (int partition = 0; partition < partitionCount; partition++)
+            assertTrue(handledPartitions.count(partition) >= 10 * maxLeased / partitionCount, handledPartitions::toString);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsThroughTakeoversAndFreesThePermitsOfTheFailedOwner(boolean isShared) {
+        createQueue(PAYOUTS, 6, createLimit(isShared, 4), 30);
+        assertEquals(1, pollTasks(1, 0, HOUR_MILLIS).size());
+        List<LeasedTask> tasks = leaseAllTasks();
+        assertEquals(3, tasks.size());
+
+        scenario.crashOwner();
+        assertEquals(List.of(), leaseAllTasks());
+        for (LeasedTask task : tasks) {
+            Request.Builder completion = Request.newBuilder();
+            completion.getCompleteTaskBuilder().setReceipt(extendLease(task).getExtendLease().getReceipt());
+            callSuccessfully(completion);
+        }
+        // The owner fails with a grant that it has not used up.
+        assertEquals(1, pollTasks(1, 2_000, HOUR_MILLIS).size());
+        scenario.crashOwner();
+        assertEquals(2, leaseAllTasks().size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsLeasesFromBeforeTheLimit(boolean isShared) {
+        QueueSettings.Builder settings = isShared ? createLimit(true, 0) : QueueSettings.newBuilder();
+        createQueue(PAYOUTS, 6, settings, 8);
+        List<LeasedTask> tasks = leaseAllTasks();
+        assertEquals(8, tasks.size());
+        Request.Builder update = Request.newBuilder();
+        update.getUpdateQueueBuilder().setQueue(PAYOUTS).setSettings(createLimit(isShared, 3));
+        if (!isShared) callSuccessfully(update);
+        scenario.scheduler.runFor(isShared ? 2 * SECOND : 0);
+        scenario.enqueueToQueue(PAYOUTS, 30);
+
+        for (LeasedTask task : tasks.subList(0, 5)) {
+            callSuccessfully(Scenario.createCompletion(task));
+            assertEquals(List.of(), leaseAllTasks());
+        }
+        callSuccessfully(Scenario.createCompletion(tasks.get(5)));
+        assertEquals(1, leaseAllTasks().size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresExpiredLeaseOnlyWithAPermit(boolean isShared) {
+        QueueSettings.Builder settings = createLimit(isShared, 1);
+        createQueue(PAYOUTS, 1, settings, 0);
+        // The first task is ready after the second has expired, and then takes the permit.
+        Request.Builder delayed = Scenario.createEnqueue("first", "first");
+        delayed.getEnqueueTaskBuilder().setQueue(PAYOUTS).setDelayMillis(1_000);
+        callSuccessfully(delayed);
+        scenario.enqueueToQueue(PAYOUTS, 1);
+        LeasedTask expired = pollTasks(1, 0, 100).get(0);
+        scenario.scheduler.runFor(2 * SECOND);
+        LeasedTask current = pollTasks(1, 0, HOUR_MILLIS).get(0);
+        assertEquals("first", current.getTaskKey());
+
+        assertEquals(ErrorCode.UNAVAILABLE, extendLease(expired).getProblem().getCode());
+        callSuccessfully(Scenario.createCompletion(current));
+        assertFalse(extendLease(expired).hasProblem());
+        assertEquals(TaskState.LEASED, scenario.getRecord(expired.getTaskKey()).getState());
+    }
+
+    @ParameterizedTest(name = "handlerMillis={0}")
+    @ValueSource(ints = {400, 32_000})
+    void servesQueueWithBusyWorkerBesideOneWithFreeWorker(int handlerMillis) {
+        QueueSettings.Builder settings = createLimit(true, 1);
+        createQueue("wires", 6, settings, 150);
+        createQueue(REFUNDS, 1, settings, 10);
+        createQueue(PAYOUTS, 1, QueueSettings.newBuilder(), 40);
+        startWorker("wires", 4, handlerMillis / 4);
+        startWorker("bank.*", 1, handlerMillis);
+
+        scenario.scheduler.runFor(30 * handlerMillis * MILLI);
+
+        assertTrue(handledQueues.count(REFUNDS) >= 2 && handledQueues.count("wires") >= 40, handledQueues::toString);
+    }
+
+    @Test
+    void appliesAllFourLimitsOfAQueue() {
+        Request.Builder limit = Request.newBuilder();
+        limit.getSetRateLimitBuilder().setRateLimit("bank").setMaxDispatchPerSecond(8);
+        callSuccessfully(limit);
+        QueueSettings.Builder settings = createLimit(true, 3);
+        createQueue(REFUNDS, 3, settings, 60);
+        createQueue(PAYOUTS, 3, settings.setMaxLeased(1).setMaxDispatchPerSecond(2), 60);
+        startWorker("bank.*", 20, 300);
+
+        scenario.scheduler.runFor(6 * SECOND);
+
+        assertTrue(handledQueues.count(PAYOUTS) >= 6 && handledQueues.size() >= 36, handledQueues::toString);
+    }
+
+    private QueueSettings.Builder createLimit(boolean isShared, int maxLeased) {
+        if (!isShared) return QueueSettings.newBuilder().setMaxLeased(maxLeased);
+        Request.Builder request = Request.newBuilder();
+        request.getSetRateLimitBuilder().setRateLimit("bank").setMaxLeased(maxLeased);
+        callSuccessfully(request);
+        return QueueSettings.newBuilder().setRateLimit("bank");
+    }
+
+    private void createQueue(String queue, int partitionCount, QueueSettings.Builder settings, int taskCount) {
+        Request.Builder request = Request.newBuilder();
+        request.getCreateQueueBuilder().setQueue(queue).setOrderingGroup(queue).setPartitionCount(partitionCount).setSettings(settings);
+        callSuccessfully(request);
+        scenario.enqueueToQueue(queue, taskCount);
+    }
+
+    private List<LeasedTask> pollTasks(int maxTasks, long waitMillis, long leaseMillis) {
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues(PAYOUTS).setMaxTasks(maxTasks).setWaitMillis(waitMillis).setLeaseMillis(leaseMillis);
+        return callSuccessfully(poll).getLeaseTasks().getTasksList();
+    }
+
+    /** Polls until no task arrives for 3 s. */
+    private List<LeasedTask> leaseAllTasks() {
+        List<LeasedTask> tasks = new ArrayList<>();
+        while (tasks.addAll(pollTasks(10, 3_000, HOUR_MILLIS))) assertTrue(tasks.size() <= 10, tasks::toString);
+        return tasks;
+    }
+
+    private Response extendLease(LeasedTask task) {
+        Request.Builder extension = Request.newBuilder();
+        extension.getExtendLeaseBuilder().setReceipt(task.getReceipt()).setLeaseMillis(HOUR_MILLIS);
+        return scenario.call(scenario.getOwner(), extension);
+    }
+
+    private void startWorker(String selector, int slotCount, long handlerMillis) {
+        SimulatedBroker broker = scenario.getOwner();
+        scenario.startWorker("worker-" + selector, broker, selector, WorkerOptions.getDefaults().withConcurrency(slotCount), task -> {
+            var result = new CompletableFuture<Void>();
+            handledQueues.add(task.queue());
+            handledPartitions.add(task.partition());
+            scenario.scheduler.schedule(handlerMillis * MILLI, () -> result.complete(null));
+            return result;
+        });
+    }
+
+    @CanIgnoreReturnValue
+    private Response callSuccessfully(Request.Builder request) {
+        Response response = scenario.call(scenario.getOwner(), request);
+        assertFalse(response.hasProblem(), response::toString);
+        return response;
+    }
+}

@@ -213,6 +213,26 @@ class ApiCommandTest {
     }
 
     @Test
+    void runsSchedulingRecipes() throws Exception {
+        for (String queue : List.of("bulk", "urgent")) runSuccessfully("queue create " + queue + " --group scheduling");
+        runSuccessfully("task enqueue bulk payout-82 --ordering-key payee-8 --fairness-key merchant-3 --payload {}");
+        assertTrue(runSuccessfully("queue update urgent --priority 10").matches("(?s).*Priority +10\\s.*"));
+        runSuccessfully("task enqueue urgent refund-82 --ordering-key payee-8 --payload {}");
+        String task = runSuccessfully("task show bulk payout-82");
+        assertTrue(task.matches("(?s).*Inherited priority +10\\s+Fairness key +merchant-3\\s.*"), task);
+
+        assertTrue(runSuccessfully("queue update bulk --max-leased 1").matches("(?s).*Max leased +1\\s.*"));
+        runSuccessfully("task enqueue bulk payout-83 --payload {}");
+        leaseTask("bulk");
+        assertEquals(3, runCommand("task lease bulk").exitStatus());
+
+        runSuccessfully("rate-limit set provider --max-leased 50");
+        String limit = runSuccessfully("rate-limit set provider --max-dispatch-per-second 400");
+        assertTrue(limit.matches("(?s).*provider +50 +400.0 +0\\s*"), limit);
+        runSuccessfully("rate-limit delete provider --yes");
+    }
+
+    @Test
     void sharesRateLimitBetweenQueues() throws Exception {
         assertEquals(
                 3,
@@ -224,7 +244,7 @@ class ApiCommandTest {
         }
         leaseTask("wires");
         assertEquals(3, runCommand("task lease debits").exitStatus());
-        assertTrue(runSuccessfully("rate-limit list").matches("(?s).*bank +0.001 +2\\s*"));
+        assertTrue(runSuccessfully("rate-limit list").matches("(?s).*bank +- +0.001 +2\\s*"));
         assertEquals(4, runCommand("rate-limit delete bank --yes").exitStatus());
 
         for (String queue : List.of("wires", "debits")) runSuccessfully("queue update " + queue + " --rate-limit", "");

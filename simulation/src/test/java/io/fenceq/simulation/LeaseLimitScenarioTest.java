@@ -45,7 +45,8 @@ class LeaseLimitScenarioTest {
 
         assertTrue(handledQueues.size() >= 17 * maxLeased, handledQueues::toString);
         for (int partition = 0; partition < partitionCount; partition++)
-            assertTrue(handledPartitions.count(partition) >= 10 * maxLeased / partitionCount, handledPartitions::toString);
+            assertTrue(
+                    handledPartitions.count(partition) >= 10 * maxLeased / partitionCount, handledPartitions::toString);
     }
 
     @ParameterizedTest
@@ -60,7 +61,9 @@ class LeaseLimitScenarioTest {
         assertEquals(List.of(), leaseAllTasks());
         for (LeasedTask task : tasks) {
             Request.Builder completion = Request.newBuilder();
-            completion.getCompleteTaskBuilder().setReceipt(extendLease(task).getExtendLease().getReceipt());
+            completion
+                    .getCompleteTaskBuilder()
+                    .setReceipt(extendLease(task).getExtendLease().getReceipt());
             callSuccessfully(completion);
         }
         // The owner fails with a grant that it has not used up.
@@ -79,7 +82,7 @@ class LeaseLimitScenarioTest {
         Request.Builder update = Request.newBuilder();
         update.getUpdateQueueBuilder().setQueue(PAYOUTS).setSettings(createLimit(isShared, 3));
         if (!isShared) callSuccessfully(update);
-        scenario.scheduler.runFor(isShared ? 2 * SECOND : 0);
+        else scenario.scheduler.runFor(2 * SECOND);
         scenario.enqueueToQueue(PAYOUTS, 30);
 
         for (LeasedTask task : tasks.subList(0, 5)) {
@@ -121,7 +124,7 @@ class LeaseLimitScenarioTest {
         startWorker("wires", 4, handlerMillis / 4);
         startWorker("bank.*", 1, handlerMillis);
 
-        scenario.scheduler.runFor(30 * handlerMillis * MILLI);
+        scenario.scheduler.runFor(30L * handlerMillis * MILLI);
 
         assertTrue(handledQueues.count(REFUNDS) >= 2 && handledQueues.count("wires") >= 40, handledQueues::toString);
     }
@@ -151,14 +154,22 @@ class LeaseLimitScenarioTest {
 
     private void createQueue(String queue, int partitionCount, QueueSettings.Builder settings, int taskCount) {
         Request.Builder request = Request.newBuilder();
-        request.getCreateQueueBuilder().setQueue(queue).setOrderingGroup(queue).setPartitionCount(partitionCount).setSettings(settings);
+        request.getCreateQueueBuilder()
+                .setQueue(queue)
+                .setOrderingGroup(queue)
+                .setPartitionCount(partitionCount)
+                .setSettings(settings);
         callSuccessfully(request);
         scenario.enqueueToQueue(queue, taskCount);
     }
 
     private List<LeasedTask> pollTasks(int maxTasks, long waitMillis, long leaseMillis) {
         Request.Builder poll = Request.newBuilder();
-        poll.getLeaseTasksBuilder().addQueues(PAYOUTS).setMaxTasks(maxTasks).setWaitMillis(waitMillis).setLeaseMillis(leaseMillis);
+        poll.getLeaseTasksBuilder()
+                .addQueues(PAYOUTS)
+                .setMaxTasks(maxTasks)
+                .setWaitMillis(waitMillis)
+                .setLeaseMillis(leaseMillis);
         return callSuccessfully(poll).getLeaseTasks().getTasksList();
     }
 
@@ -177,13 +188,18 @@ class LeaseLimitScenarioTest {
 
     private void startWorker(String selector, int slotCount, long handlerMillis) {
         SimulatedBroker broker = scenario.getOwner();
-        scenario.startWorker("worker-" + selector, broker, selector, WorkerOptions.getDefaults().withConcurrency(slotCount), task -> {
-            var result = new CompletableFuture<Void>();
-            handledQueues.add(task.queue());
-            handledPartitions.add(task.partition());
-            scenario.scheduler.schedule(handlerMillis * MILLI, () -> result.complete(null));
-            return result;
-        });
+        scenario.startWorker(
+                "worker-" + selector,
+                broker,
+                selector,
+                WorkerOptions.getDefaults().withConcurrency(slotCount),
+                task -> {
+                    var result = new CompletableFuture<Void>();
+                    handledQueues.add(task.queue());
+                    handledPartitions.add(task.partition());
+                    scenario.scheduler.schedule(handlerMillis * MILLI, () -> result.complete(null));
+                    return result;
+                });
     }
 
     @CanIgnoreReturnValue

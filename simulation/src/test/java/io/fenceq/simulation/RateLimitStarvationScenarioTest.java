@@ -13,7 +13,6 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -40,6 +40,10 @@ final class OpenApiSchemas {
             "SearchTasksRequest.text",
             "UpdateOrderingKeyRequest.paused");
 
+    /** A request needs at least one of these fields, if it has any of them. */
+    private static final Set<String> ALTERNATIVE_INPUTS =
+            Set.of("SetRateLimitRequest.maxDispatchPerSecond", "SetRateLimitRequest.maxLeased");
+
     /** The named schemas. No message is both an input and an output, so each has one. */
     final ObjectNode components = createObject();
 
@@ -61,7 +65,11 @@ final class OpenApiSchemas {
     }
 
     static boolean isRequiredInput(FieldDescriptor field) {
-        return REQUIRED_INPUTS.contains(field.getContainingType().getName() + "." + field.getJsonName());
+        return REQUIRED_INPUTS.contains(formatName(field));
+    }
+
+    private static String formatName(FieldDescriptor field) {
+        return field.getContainingType().getName() + "." + field.getJsonName();
     }
 
     /** An input never has the unspecified value. */
@@ -85,6 +93,11 @@ final class OpenApiSchemas {
         if (isInput) schema.put("additionalProperties", false);
         ObjectNode properties = schema.putObject("properties");
         for (FieldDescriptor field : fields) {
+            if (ALTERNATIVE_INPUTS.contains(formatName(field)))
+                schema.withArrayProperty("anyOf")
+                        .addObject()
+                        .putArray("required")
+                        .add(field.getJsonName());
             String name = field.getJsonName();
             ObjectNode property = describeField(field, isInput);
             properties.set(name, property);

@@ -114,7 +114,10 @@ public final class QueueCommand {
         @Nullable
         Double maxDispatchPerSecond;
 
-        @Option(names = "--max-leased", paramLabel = "N", description = "Limits the leased tasks of the whole queue; 0 is no limit.")
+        @Option(
+                names = "--max-leased",
+                paramLabel = "N",
+                description = "Limits the leased tasks of the whole queue; 0 is no limit.")
         @Nullable
         Integer maxLeased;
 

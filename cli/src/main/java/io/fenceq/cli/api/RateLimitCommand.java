@@ -1,6 +1,5 @@
 package io.fenceq.cli.api;
 
-import org.jspecify.annotations.Nullable;
 import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.QueueView;
 import io.fenceq.protocol.v1.RateLimit;
@@ -8,6 +7,7 @@ import io.fenceq.protocol.v1.Request;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,9 +64,7 @@ public final class RateLimitCommand {
         }
     }
 
-    @Command(
-            name = "set",
-            description = "Create or change a shared limit. 'queue update --rate-limit' adds queues.")
+    @Command(name = "set", description = "Create or change a shared limit. 'queue update --rate-limit' adds queues.")
     static final class SetCommand extends NamedLimitCommand {
         @Option(
                 names = "--max-dispatch-per-second",
@@ -75,7 +73,10 @@ public final class RateLimitCommand {
         @Nullable
         Double maxDispatchPerSecond;
 
-        @Option(names = "--max-leased", paramLabel = "N", description = "Limits the leased tasks of all its queues together; 0 is no limit.")
+        @Option(
+                names = "--max-leased",
+                paramLabel = "N",
+                description = "Limits the leased tasks of all its queues together; 0 is no limit.")
         @Nullable
         Integer maxLeased;
 

@@ -87,9 +87,14 @@ public final class QueueView {
     }
 
     public static void printRateLimits(PrintWriter output, List<RateLimit> limits) {
-        Table table = new Table("RATE LIMIT", "PER SECOND", "QUEUES", "MAX LEASED");
-        for (RateLimit limit : limits)
-            table.addRow(limit.getRateLimit(), limit.getMaxDispatchPerSecond() == 0 ? "no limit" : limit.getMaxDispatchPerSecond(), limit.getQueueCount(), limit.getMaxLeased() == 0 ? "no limit" : limit.getMaxLeased());
+        Table table = new Table("RATE LIMIT", "MAX LEASED", "PER SECOND", "QUEUES");
+        for (RateLimit limit : limits) {
+            table.addRow(
+                    limit.getRateLimit(),
+                    limit.getMaxLeased() == 0 ? "" : limit.getMaxLeased(),
+                    limit.getMaxDispatchPerSecond() == 0 ? "" : limit.getMaxDispatchPerSecond(),
+                    limit.getQueueCount());
+        }
         table.printTo(output);
     }
 

@@ -149,7 +149,9 @@ public final class LeaseLedger {
         holdersById.replaceAll((id, holder) -> {
             if (shardNanos < holder.getStaleNanos()) return holder;
             notices.add(LeaseLimitNotice.newBuilder().setHolderId(id));
-            return holder.toBuilder().setStaleNanos(shardNanos + REPORT_INTERVAL_NANOS).build();
+            return holder.toBuilder()
+                    .setStaleNanos(shardNanos + REPORT_INTERVAL_NANOS)
+                    .build();
         });
         return notices;
     }

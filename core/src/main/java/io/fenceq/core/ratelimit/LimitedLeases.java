@@ -68,7 +68,8 @@ final class LimitedLeases {
     /** The permit of the new lease is still pending, if it has one. */
     void addNewLease() {
         leasedCount++;
-        if (isCounted && !regularPool.hasPendingPermits() && !skippedPool.hasPendingPermits()) regularPool.requestReport();
+        if (isCounted && !regularPool.hasPendingPermits() && !skippedPool.hasPendingPermits())
+            regularPool.requestReport();
     }
 
     /** Call once the end of the leases is committed. */

@@ -1,10 +1,10 @@
 package io.fenceq.core.ratelimit;
 
-import io.fenceq.protocol.v1.QueueSettings;
-import io.fenceq.core.proto.QueueDescriptor;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.protocol.v1.QueueSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,14 +61,16 @@ public final class PartitionLimiter {
     private long rareIntervalNanos;
     private long creditWaitEndNanos;
 
-    private PartitionLimiter(ShardLeaseLimits leaseLimits, QueueDescriptor queue, boolean includesRates, Runnable onAvailable) {
+    private PartitionLimiter(
+            ShardLeaseLimits leaseLimits, QueueDescriptor queue, boolean includesRates, Runnable onAvailable) {
         allPools = leaseLimits.pools;
         this.leaseLimits = leaseLimits;
         this.queue = queue;
         this.onAvailable = onAvailable;
         QueueSettings settings = queue.getSettings();
         if (includesRates && settings.getMaxDispatchPerSecond() > 0) pools.add(allPools.acquireOwnPool(queue));
-        if (settings.getMaxLeased() > 0) pools.add(leaseLimits.getOwnLeases(queue).acquirePool(false));
+        if (settings.getMaxLeased() > 0)
+            pools.add(leaseLimits.getOwnLeases(queue).acquirePool(false));
         ownPoolCount = pools.size();
         if (!settings.getRateLimit().isEmpty()) addSharedPools(/* includesLeases= */ !includesRates, includesRates);
         turn = allPools.allocateTurn();
@@ -76,12 +78,14 @@ public final class PartitionLimiter {
     }
 
     /** Returns the limiter of a partition of {@code queue}, which {@link PermitPools#hasLimit has a limit}. */
-    public static PartitionLimiter createForAttempts(ShardLeaseLimits leaseLimits, QueueDescriptor queue, Runnable onAvailable) {
+    public static PartitionLimiter createForAttempts(
+            ShardLeaseLimits leaseLimits, QueueDescriptor queue, Runnable onAvailable) {
         return new PartitionLimiter(leaseLimits, queue, /* includesRates= */ true, onAvailable);
     }
 
     /** Returns a limiter for restoring an expired lease, which starts no attempt and so needs no permit of a rate. */
-    public static PartitionLimiter createForRestoration(ShardLeaseLimits leaseLimits, QueueDescriptor queue, Runnable onAvailable) {
+    public static PartitionLimiter createForRestoration(
+            ShardLeaseLimits leaseLimits, QueueDescriptor queue, Runnable onAvailable) {
         return new PartitionLimiter(leaseLimits, queue, /* includesRates= */ false, onAvailable);
     }
 
@@ -143,13 +147,15 @@ public final class PartitionLimiter {
         long intervalNanos = hasRequestedPermit() ? nowNanos - requestNanos : 0;
         if (intervalNanos >= MIN_RARE_CREDIT_INTERVAL_NANOS) {
             // A single long interval may be a worker's absence.
-            creditWaitEndNanos = nowNanos + Math.min(maxWaitNanos, Math.min(intervalNanos, rareIntervalNanos) / CREDIT_WAIT_DIVISOR);
+            creditWaitEndNanos =
+                    nowNanos + Math.min(maxWaitNanos, Math.min(intervalNanos, rareIntervalNanos) / CREDIT_WAIT_DIVISOR);
             rareIntervalNanos = intervalNanos;
         }
         requestNanos = nowNanos;
         pool.requestPermits(this, demandCount, creditWaitEndNanos);
         // Ends early enough for a lease to finish its reads.
-        for (PermitPool.Grant grant : reservedGrants) reservationTimer.scheduleBy(grant.getDeadlineNanos() - STALL_NANOS);
+        for (PermitPool.Grant grant : reservedGrants)
+            reservationTimer.scheduleBy(grant.getDeadlineNanos() - STALL_NANOS);
     }
 
     private void cancelRetention() {
@@ -213,7 +219,8 @@ public final class PartitionLimiter {
 
     /** Returns the reserved permits of the pools from {@code fromIndex} on. */
     private void cancelReservation(int fromIndex) {
-        while (reservedGrants.size() > fromIndex) reservedGrants.remove(reservedGrants.size() - 1).endPermit(false);
+        while (reservedGrants.size() > fromIndex)
+            reservedGrants.remove(reservedGrants.size() - 1).endPermit(false);
         if (reservedGrants.isEmpty()) reservationTimer.cancel();
     }
 

@@ -166,7 +166,8 @@ abstract class PermitPool {
         if (hasPermit()) {
             timer.scheduleBy(keepDeadlineNanos);
         } else if (!isRequestInFlight) {
-            long requestNanos = demandCount == 0 ? getReportNanos() : Math.min(getReportNanos(), isPersisting ? retryNanos : 0);
+            long requestNanos =
+                    demandCount == 0 ? getReportNanos() : Math.min(getReportNanos(), isPersisting ? retryNanos : 0);
             if (context.getNanos() >= requestNanos) sendRequest();
             else timer.scheduleBy(requestNanos);
         }
@@ -207,7 +208,9 @@ abstract class PermitPool {
         boolean isUnlimited = response.map(PermitResponse::getIsUnlimited).orElse(false);
         keepDeadlineNanos = Math.min(isUnlimited ? Long.MAX_VALUE : nowNanos + keepNanos, grant.getDeadlineNanos());
         onResponse(request, response);
-        isPersisting = grantedCount == 0 && demandCount > 0 && response.filter(this::isWorthRepeating).isPresent();
+        isPersisting = grantedCount == 0
+                && demandCount > 0
+                && response.filter(this::isWorthRepeating).isPresent();
         if (!isPersisting) wakeAwaitingLimiters();
         advance();
     }

@@ -45,18 +45,24 @@ public final class PermitPools {
 
     RatePermitPool acquireOwnPool(QueueDescriptor queue) {
         var limit = LimitReference.newBuilder().setQueueId(queue.getQueueId());
-        limit.getRateBuilder().setVersion(queue.getVersion()).setPerSecond(queue.getSettings().getMaxDispatchPerSecond());
-        return acquirePool(new Key(limit.build(), /* isForSkipped= */ false), queue.getGroup().getFirstShard());
+        limit.getRateBuilder()
+                .setVersion(queue.getVersion())
+                .setPerSecond(queue.getSettings().getMaxDispatchPerSecond());
+        return acquirePool(
+                new Key(limit.build(), /* isForSkipped= */ false),
+                queue.getGroup().getFirstShard());
     }
 
     RatePermitPool acquireSharedPool(QueueDescriptor queue, boolean isForSkipped) {
-        var limit = LimitReference.newBuilder().setSharedName(queue.getSettings().getRateLimit());
+        var limit =
+                LimitReference.newBuilder().setSharedName(queue.getSettings().getRateLimit());
         return acquirePool(new Key(limit.build(), isForSkipped), Context.CATALOG_SHARD);
     }
 
     private RatePermitPool acquirePool(Key key, int bucketShard) {
         RatePermitPool pool = poolsByKey.computeIfAbsent(
-                key, unused -> new RatePermitPool(context, getSource(), key, bucketShard, () -> poolsByKey.remove(key)));
+                key,
+                unused -> new RatePermitPool(context, getSource(), key, bucketShard, () -> poolsByKey.remove(key)));
         pool.acquire();
         return pool;
     }

@@ -71,12 +71,16 @@ public final class ShardLeaseLimits {
                 .setQueueId(queue.getQueueId())
                 .setFirstShard(queue.getGroup().getFirstShard())
                 .setPartitionCount(queue.getGroup().getPartitionCount());
-        limit.getRateBuilder().setVersion(queue.getVersion()).setMaxLeased(queue.getSettings().getMaxLeased());
+        limit.getRateBuilder()
+                .setVersion(queue.getVersion())
+                .setMaxLeased(queue.getSettings().getMaxLeased());
         return getLeases(limit.build());
     }
 
     LimitedLeases getSharedLeases(QueueDescriptor queue) {
-        return getLeases(LimitReference.newBuilder().setSharedName(queue.getSettings().getRateLimit()).build());
+        return getLeases(LimitReference.newBuilder()
+                .setSharedName(queue.getSettings().getRateLimit())
+                .build());
     }
 
     private void forEachLimit(QueueDescriptor queue, Consumer<LimitedLeases> action) {

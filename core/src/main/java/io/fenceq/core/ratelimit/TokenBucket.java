@@ -104,7 +104,8 @@ public final class TokenBucket {
             return;
         }
         long delayNanos = Math.max(MIN_RETRY_DELAY_NANOS, Math.min(MAX_RETRY_DELAY_NANOS, toRefillNanos(missingCount)));
-        waiters.reserveGrant(holderId, refillNanos, delayNanos, response.setExpectedWaitNanos(toRefillNanos(missingCount)));
+        waiters.reserveGrant(
+                holderId, refillNanos, delayNanos, response.setExpectedWaitNanos(toRefillNanos(missingCount)));
     }
 
     private void refill(VersionedRate knownRate, long shardNanos) {

@@ -1,10 +1,10 @@
 package io.fenceq.core.ratelimit;
 
-import io.fenceq.core.proto.PermitResponse;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.proto.BucketRecord.Waiter;
+import io.fenceq.core.proto.PermitResponse;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,7 +51,8 @@ final class WaiterQueue {
     }
 
     /** Removes a waiter that has used its previous grant. It returns all of that if its credit has gone to another queue meanwhile. */
-    void settleGrant(long holderId, int grantedCount, int returnedCount, long nowNanos, PermitResponse.Builder response) {
+    void settleGrant(
+            long holderId, int grantedCount, int returnedCount, long nowNanos, PermitResponse.Builder response) {
         if (grantedCount == 0 || !waitersById.containsKey(holderId)) return;
         if (returnedCount >= grantedCount) reserveGrant(holderId, nowNanos, 0, response);
         else waitersById.remove(holderId);

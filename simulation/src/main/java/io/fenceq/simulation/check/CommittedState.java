@@ -49,8 +49,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What the store has committed, decoded from the mutations of each commit. */
 public final class CommittedState {
-    private static final Set<Byte> UNDECODED_EXPIRING_TABLES =
-            Set.of(RowKeys.DEDUPLICATION, RowKeys.BUCKET, RowKeys.LEASE_LEDGER, RowKeys.SHARED_LEASE_LEDGER, RowKeys.RETIRED_COUNT, RowKeys.RETIRED_HASHES);
+    private static final Set<Byte> UNDECODED_EXPIRING_TABLES = Set.of(
+            RowKeys.DEDUPLICATION,
+            RowKeys.BUCKET,
+            RowKeys.LEASE_LEDGER,
+            RowKeys.SHARED_LEASE_LEDGER,
+            RowKeys.RETIRED_COUNT,
+            RowKeys.RETIRED_HASHES);
 
     final List<CommittedShard> shards;
     final CommittedFeeds feeds = new CommittedFeeds();

@@ -55,7 +55,9 @@ final class LeaseLimits implements Invariant {
     public void checkCommit(AppliedCommit commit) {
         updatePeriods();
         for (AppliedCommit.TaskChange change : commit.changes()) {
-            if (change.after().getState() == TaskState.LEASED && !change.hasNewAttempt() && !change.hasEntered(TaskState.LEASED)) continue;
+            if (change.after().getState() == TaskState.LEASED
+                    && !change.hasNewAttempt()
+                    && !change.hasEntered(TaskState.LEASED)) continue;
             periodsByQueueId.values().forEach(period -> period.queuesByTask.remove(change.task()));
             periodsByName.values().forEach(period -> period.queuesByTask.remove(change.task()));
             if (change.after().getState() == TaskState.LEASED) addLease(commit, change);
@@ -63,7 +65,9 @@ final class LeaseLimits implements Invariant {
         periodsByQueueId.forEach((queueId, period) -> checkCount("queueId=" + queueId, period));
         periodsByName.forEach((name, period) -> {
             // The queue may have left the limit.
-            period.queuesByTask.entrySet().removeIf(entry -> !findQueue(entry.getKey()).equals(entry.getValue()));
+            period.queuesByTask
+                    .entrySet()
+                    .removeIf(entry -> !findQueue(entry.getKey()).equals(entry.getValue()));
             checkCount("rateLimit=" + name, period);
         });
     }
@@ -75,9 +79,11 @@ final class LeaseLimits implements Invariant {
             // A version that no commit shows may have had another value.
             if (period != null && period.maxLeased == maxLeased && queue.getVersion() <= period.version + 1)
                 period.version = queue.getVersion();
-            else periodsByQueueId.put(queue.getQueueId(), new Period(maxLeased, queue.getVersion(), queue.getVersion()));
+            else
+                periodsByQueueId.put(queue.getQueueId(), new Period(maxLeased, queue.getVersion(), queue.getVersion()));
         }
-        periodsByName.replaceAll((name, period) -> state.rateLimitsByName.containsKey(name) ? period : new Period(0, 0, 0));
+        periodsByName.replaceAll(
+                (name, period) -> state.rateLimitsByName.containsKey(name) ? period : new Period(0, 0, 0));
         state.rateLimitsByName.forEach((name, limit) -> {
             Period period = periodsByName.get(name);
             long version = limit.getRate().getVersion();
@@ -95,7 +101,8 @@ final class LeaseLimits implements Invariant {
         Period own = periodsByQueueId.get(queue.getQueueId());
         if (own != null && queue.getVersion() >= own.start) own.queuesByTask.put(change.task(), queue);
         Period shared = periodsByName.get(queue.getSettings().getRateLimit());
-        if (shared != null && (shared.start == 0 || (areClocksAccurate.getAsBoolean() && findStartMillis(change) >= shared.start)))
+        if (shared != null
+                && (shared.start == 0 || (areClocksAccurate.getAsBoolean() && findStartMillis(change) >= shared.start)))
             shared.queuesByTask.put(change.task(), queue);
     }
 
@@ -108,7 +115,8 @@ final class LeaseLimits implements Invariant {
     }
 
     private static QueueDescriptor findQueue(CommittedTask task) {
-        return requireNonNull(task.shard.partitionsByQueueId.get(task.record.getQueueId())).queue();
+        return requireNonNull(task.shard.partitionsByQueueId.get(task.record.getQueueId()))
+                .queue();
     }
 
     private static void checkCount(String limit, Period period) {

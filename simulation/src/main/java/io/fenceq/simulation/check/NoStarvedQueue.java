@@ -1,6 +1,5 @@
 package io.fenceq.simulation.check;
 
-import java.util.function.Predicate;
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,16 +118,20 @@ final class NoStarvedQueue implements Invariant {
     private boolean isAtLeaseLimit(QueueDescriptor queue) {
         RateLimitRecord shared = state.rateLimitsByName.get(queue.getSettings().getRateLimit());
         return isAtLeaseLimit(queue.getSettings().getMaxLeased(), other -> other.getQueueId() == queue.getQueueId())
-                || (shared != null && isAtLeaseLimit(
-                        shared.getRate().getMaxLeased(), other -> other.getSettings().getRateLimit().equals(shared.getName())));
+                || (shared != null
+                        && isAtLeaseLimit(
+                                shared.getRate().getMaxLeased(),
+                                other -> other.getSettings().getRateLimit().equals(shared.getName())));
     }
 
     private boolean isAtLeaseLimit(int maxLeased, Predicate<QueueDescriptor> isIncluded) {
-        return maxLeased > 0 && maxLeased <= state.shards.stream()
-                .flatMap(shard -> shard.partitionsByQueueId.values().stream())
-                .filter(partition -> isIncluded.test(partition.queue()))
-                .mapToLong(partition -> partition.record().getTaskCounts(TaskState.LEASED_VALUE))
-                .sum();
+        return maxLeased > 0
+                && maxLeased
+                        <= state.shards.stream()
+                                .flatMap(shard -> shard.partitionsByQueueId.values().stream())
+                                .filter(partition -> isIncluded.test(partition.queue()))
+                                .mapToLong(partition -> partition.record().getTaskCounts(TaskState.LEASED_VALUE))
+                                .sum();
     }
 
     private static boolean hasReadyTasks(CommittedShard.@Nullable QueuePartition partition) {
@@ -142,7 +146,8 @@ final class NoStarvedQueue implements Invariant {
         double rate = queue.getSettings().getMaxDispatchPerSecond();
         double seconds = rate > 0 ? 1 / rate : 0;
         RateLimitRecord limit = state.rateLimitsByName.get(queue.getSettings().getRateLimit());
-        if (limit != null && limit.getRate().getPerSecond() > 0) seconds += limit.getQueueCount() / limit.getRate().getPerSecond();
+        if (limit != null && limit.getRate().getPerSecond() > 0)
+            seconds += limit.getQueueCount() / limit.getRate().getPerSecond();
         return (long) (seconds * SECOND);
     }
 }

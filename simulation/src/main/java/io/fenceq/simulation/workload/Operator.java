@@ -97,7 +97,8 @@ final class Operator {
                     .toList();
             QueueSettings settings = queue.getSettings();
             if (settings.getPaused()
-                    || settings.getMaxDispatchPerSecond() > 0 || settings.getMaxLeased() > 0
+                    || settings.getMaxDispatchPerSecond() > 0
+                    || settings.getMaxLeased() > 0
                     || !settings.getRateLimit().isEmpty()
                     || cluster.getState().hasOutdatedPartition(queue)) {
                 Request.Builder request = Request.newBuilder();
@@ -105,7 +106,8 @@ final class Operator {
                         .setQueue(queue.getName())
                         .getSettingsBuilder()
                         .setPaused(false)
-                        .setMaxDispatchPerSecond(0).setMaxLeased(0)
+                        .setMaxDispatchPerSecond(0)
+                        .setMaxLeased(0)
                         .setRateLimit("");
                 submit(request);
             }
@@ -213,7 +215,8 @@ final class Operator {
             hasSetRateLimit = true;
             request.getSetRateLimitBuilder()
                     .setRateLimit(name)
-                    .setMaxDispatchPerSecond(scheduler.drawElement(List.of(0.0, 0.5, 3.0, 20.0))).setMaxLeased(queueSet.drawMaxLeased());
+                    .setMaxDispatchPerSecond(scheduler.drawElement(List.of(0.0, 0.5, 3.0, 20.0)))
+                    .setMaxLeased(queueSet.drawMaxLeased());
         } else if (scheduler.drawChance(0.1)) {
             request.getDeleteRateLimitBuilder().setRateLimit(name);
         } else {

@@ -78,7 +78,8 @@ final class QueueSet {
                         .setDeadLetter(scheduler.drawChance(0.3))
                         .setRetryInitialMillis(scheduler.drawElement(List.of(1L, 50L)))
                         .setRetryMaxMillis(500)
-                        .setPriority(drawPriority()).setMaxLeased(drawMaxLeased())
+                        .setPriority(drawPriority())
+                        .setMaxLeased(drawMaxLeased())
                         .setTaskKeyRetentionMillis(scheduler.drawElement(List.of(10_000L, 86_400_000L, -1L))))
                 .build();
     }

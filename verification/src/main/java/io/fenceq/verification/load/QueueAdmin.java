@@ -43,9 +43,9 @@ final class QueueAdmin {
                     .setSettings(QueueSettings.newBuilder()
                             .setLeaseMillis(queues.leaseMillis())
                             .setDeadLetter(context.workload().hasOperator() && Operator.isDeadLettering(index)));
-            request.getSettingsBuilder()
-                    .setPriority(index % scheduling.priorityCount());
-            if (index < scheduling.limitedQueueCount()) request.getSettingsBuilder().setMaxLeased(scheduling.maxLeased());
+            request.getSettingsBuilder().setPriority(index % scheduling.priorityCount());
+            if (index < scheduling.limitedQueueCount())
+                request.getSettingsBuilder().setMaxLeased(scheduling.maxLeased());
             if (queues.taskKeyRetentionMillis() > 0) {
                 request.getSettingsBuilder().setTaskKeyRetentionMillis(queues.taskKeyRetentionMillis());
             }

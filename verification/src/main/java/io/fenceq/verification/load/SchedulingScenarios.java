@@ -1,18 +1,18 @@
 package io.fenceq.verification.load;
 
 import static io.fenceq.verification.history.ViolationType.EXCEEDED_LEASE_LIMIT;
-import io.fenceq.verification.history.ServerTime;
-import io.fenceq.protocol.v1.ErrorCode;
-import java.util.ArrayList;
 import static io.fenceq.verification.history.ViolationType.MISSED_TURN;
 import static io.fenceq.verification.history.ViolationType.REORDERED_TASK;
 import static io.fenceq.verification.history.ViolationType.WRONG_STATUS;
 import static io.fenceq.verification.load.ScenarioQueue.checkEqual;
 
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.verification.history.ServerTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -64,7 +64,8 @@ final class SchedulingScenarios {
         queue.call(request);
         queue.createQueue(PARTITION_COUNT);
         List<ScenarioQueue> queues = List.of(queue, queue.createSibling());
-        for (ScenarioQueue member : queues) member.updateSettings(QueueSettings.newBuilder().setRateLimit(queue.name));
+        for (ScenarioQueue member : queues)
+            member.updateSettings(QueueSettings.newBuilder().setRateLimit(queue.name));
         checkLeaseLimit(queues);
         queues.get(1).deleteQueue();
         queue.updateSettings(QueueSettings.newBuilder().setRateLimit(""));

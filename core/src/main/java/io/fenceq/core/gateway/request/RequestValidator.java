@@ -1,7 +1,5 @@
 package io.fenceq.core.gateway.request;
 
-import io.fenceq.protocol.v1.SetRateLimitRequest;
-import io.fenceq.core.ratelimit.LeaseLedger;
 import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_KEY_BYTES;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_NAME_LENGTH;
@@ -35,6 +33,7 @@ import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.HistoryRows;
 import io.fenceq.core.format.Priorities;
 import io.fenceq.core.monitoring.ActivityHistory;
+import io.fenceq.core.ratelimit.LeaseLedger;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
@@ -53,6 +52,7 @@ import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.RepairTasksRequest;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.SetRateLimitRequest;
 import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.UpdateGroupRequest;
@@ -340,7 +340,8 @@ public final class RequestValidator {
 
     private static void checkSharedLimit(SetRateLimitRequest update) {
         checkName("rateLimit", update.getRateLimit());
-        if (!update.hasMaxLeased() || update.getMaxDispatchPerSecond() != 0) checkRate(update.getMaxDispatchPerSecond());
+        if (!update.hasMaxLeased() || update.getMaxDispatchPerSecond() != 0)
+            checkRate(update.getMaxDispatchPerSecond());
         checkMaxLeased(update.getMaxLeased());
     }
 

@@ -1,8 +1,8 @@
 package io.fenceq.core.gateway.routing;
 
-import io.fenceq.core.proto.LeaseLimitNotice;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.environment.RoleExecutor;
+import io.fenceq.core.proto.LeaseLimitNotice;
 import io.fenceq.core.proto.PermitRequest;
 import io.fenceq.core.proto.PermitResponse;
 import io.fenceq.core.proto.ShardRequest;

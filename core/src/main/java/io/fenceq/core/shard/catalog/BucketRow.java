@@ -1,11 +1,12 @@
 package io.fenceq.core.shard.catalog;
 
+import static io.fenceq.core.common.Context.MILLISECOND;
+
 import com.google.protobuf.ByteString;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.BucketRecord;
 import io.fenceq.core.ratelimit.TokenBucket;
 import io.fenceq.core.shard.storage.ShardStorage;
-import static io.fenceq.core.common.Context.MILLISECOND;
 
 /** The token bucket of a rate limit. It expires once it equals a new bucket. */
 final class BucketRow extends LimitRow {

@@ -1,16 +1,16 @@
 package io.fenceq.core.shard.catalog;
 
-import io.fenceq.core.ratelimit.LeaseLedger;
-import io.fenceq.core.proto.LeaseLimitNotice;
-import io.fenceq.core.proto.PermitRequest;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.LeaseLimitNotice;
 import io.fenceq.core.proto.LimitReference;
+import io.fenceq.core.proto.PermitRequest;
 import io.fenceq.core.proto.PermitResponse;
 import io.fenceq.core.proto.RateLimitRecord;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.VersionedRate;
+import io.fenceq.core.ratelimit.LeaseLedger;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -40,9 +40,13 @@ public final class PermitOperation extends RequestOperation {
         if (permits.hasLeases() && rate.getMaxLeased() > 0) {
             exchangeLeasePermits(
                     RowKeys.forName(RowKeys.SHARED_LEASE_LEDGER, name),
-                    limit.toBuilder().setRate(rate).setPartitionCount(shard.context.layout.getShardCount()).build());
+                    limit.toBuilder()
+                            .setRate(rate)
+                            .setPartitionCount(shard.context.layout.getShardCount())
+                            .build());
         } else if (permits.hasLeases()) {
-            replyWithPermits(PermitResponse.newBuilder().setIsUnlimited(true).setGrantedCount(permits.getRequestedCount()));
+            replyWithPermits(
+                    PermitResponse.newBuilder().setIsUnlimited(true).setGrantedCount(permits.getRequestedCount()));
         } else if (shared == null) {
             failNow(ErrorCode.UNAVAILABLE, "an outdated partition names the deleted rateLimit=" + name);
         } else if (rate.getPerSecond() > 0) {
@@ -66,12 +70,18 @@ public final class PermitOperation extends RequestOperation {
     private void exchangeLeasePermits(ByteString rowKey, LimitReference limit) {
         LeaseLedgerRow row = requireRow(rowKey, LeaseLedgerRow::new);
         if (isWaiting()) return;
-        row.ledger.updateLimit(limit, shard.context.layout.getShardCount(), shard.dataLoss.getHistoryId(), getShardNanos());
+        row.ledger.updateLimit(
+                limit, shard.context.layout.getShardCount(), shard.dataLoss.getHistoryId(), getShardNanos());
         PermitResponse response = row.ledger.exchangePermits(request.getRequestPermits(), getShardNanos());
         // A notice grants nothing, so it need not await the commit.
         for (LeaseLimitNotice.Builder notice : row.ledger.collectNotices(getShardNanos())) {
-            shard.resources.permitPools.getSource().sendNotice(
-                    LeaseLedger.getShard(notice.getHolderId()), notice.setLimit(request.getRequestPermits().getLimit()).build());
+            shard.resources
+                    .permitPools
+                    .getSource()
+                    .sendNotice(
+                            LeaseLedger.getShard(notice.getHolderId()),
+                            notice.setLimit(request.getRequestPermits().getLimit())
+                                    .build());
         }
         row.markChanged();
         replyWithPermits(response.toBuilder());

@@ -127,7 +127,8 @@ public final class RateLimitOperation extends RequestOperation {
         return RateLimit.newBuilder()
                 .setRateLimit(limit.getName())
                 .setMaxDispatchPerSecond(limit.getRate().getPerSecond())
-                .setMaxLeased(limit.getRate().getMaxLeased()).setQueueCount(limit.getQueueCount())
+                .setMaxLeased(limit.getRate().getMaxLeased())
+                .setQueueCount(limit.getQueueCount())
                 .build();
     }
 }

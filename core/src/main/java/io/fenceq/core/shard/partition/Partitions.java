@@ -1,6 +1,5 @@
 package io.fenceq.core.shard.partition;
 
-import io.fenceq.core.ratelimit.ShardLeaseLimits;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.common.StepKey;
@@ -8,6 +7,7 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.ratelimit.ShardLeaseLimits;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;

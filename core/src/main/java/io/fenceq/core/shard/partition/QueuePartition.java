@@ -1,6 +1,5 @@
 package io.fenceq.core.shard.partition;
 
-import io.fenceq.core.ratelimit.ShardLeaseLimits;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,6 +13,7 @@ import io.fenceq.core.proto.PartitionStatus;
 import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.ratelimit.PermitPools;
+import io.fenceq.core.ratelimit.ShardLeaseLimits;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.Partition;

@@ -92,7 +92,9 @@ public final class ReadyTasks {
         Permit permit = null;
         if (partition.hasRateLimit() && index.peekFirst() != null) {
             permit = getLimiter()
-                    .tryAcquirePermit(Math.min(countTasks(), grant.getPull().getCredits()), grant.getPull().getAllowsPrefetch() ? Long.MAX_VALUE : MAX_POLL_WAIT_NANOS);
+                    .tryAcquirePermit(
+                            Math.min(countTasks(), grant.getPull().getCredits()),
+                            grant.getPull().getAllowsPrefetch() ? Long.MAX_VALUE : MAX_POLL_WAIT_NANOS);
             if (permit == null) return false;
         }
         IndexEntry pointer = index.takeFirst();
@@ -274,7 +276,8 @@ public final class ReadyTasks {
 
     private PartitionLimiter getLimiter() {
         if (limiter == null)
-            limiter = PartitionLimiter.createForAttempts(partitions.leaseLimits, partition.getDescriptor(), this::notifyListener);
+            limiter = PartitionLimiter.createForAttempts(
+                    partitions.leaseLimits, partition.getDescriptor(), this::notifyListener);
         return limiter;
     }
 

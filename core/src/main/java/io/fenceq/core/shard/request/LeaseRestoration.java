@@ -36,7 +36,8 @@ final class LeaseRestoration {
         }
         operation.failNow(
                 ErrorCode.UNAVAILABLE,
-                "the lease has expired, and the maxLeased of queue=" + queue.getName() + " or its shared limit allows no further one now");
+                "the lease has expired, and the maxLeased of queue=" + queue.getName()
+                        + " or its shared limit allows no further one now");
         return null;
     }
 

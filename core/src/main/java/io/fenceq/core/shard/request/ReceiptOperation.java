@@ -1,8 +1,5 @@
 package io.fenceq.core.shard.request;
 
-import org.jspecify.annotations.Nullable;
-import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
-import io.fenceq.core.proto.QueueDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -12,8 +9,10 @@ import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.TaskRecord.Outcome;
+import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
 import io.fenceq.core.shard.CallerChecks;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;

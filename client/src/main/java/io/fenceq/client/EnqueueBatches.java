@@ -33,7 +33,7 @@ final class EnqueueBatches {
             hasUnknownGroup |= knownGroup == null;
             seenGroups.add(group);
             if (hasUnknownGroup && seenGroups.size() > 1) break;
-            if (position.isSent || position.isMarker()) blockedGroups.add(group);
+            if (position.isSent || position.isFailed()) blockedGroups.add(group);
             if (blockedGroups.contains(group)) continue;
             unblockedByGroup.computeIfAbsent(group, unused -> new ArrayList<>()).add(position);
         }
@@ -55,41 +55,11 @@ final class EnqueueBatches {
         return batch;
     }
 
-    /**
-     * Returns false for an atomic {@code batch} of which a part has failed, or whose tasks are not the first of {@code
-     * positions} in their order. Known duplicates commit nothing, so their order is irrelevant.
-     */
+    /** Returns false for an atomic {@code batch} of which a part has failed, or whose tasks are not the first of {@code positions}. */
     static boolean isSendable(List<PendingEnqueue> batch, List<TaskPosition> positions) {
         if (batch.get(0).atomicBatch == null) return true;
         if (batch.stream().anyMatch(call -> call.state != PendingEnqueue.State.WAITING)) return false;
-        Set<PendingEnqueue.TaskId> duplicateIds = batch.stream()
-                .filter(PendingEnqueue::isKnownDuplicate)
-                .map(PendingEnqueue::getTaskId)
-                .collect(Collectors.toSet());
-        List<PendingEnqueue.TaskId> taskIds = batch.stream()
-                .map(PendingEnqueue::getTaskId)
-                .filter(not(duplicateIds::contains))
-                .distinct()
-                .toList();
-        return taskIds.equals(positions.stream()
-                .map(position -> position.taskId)
-                .filter(not(duplicateIds::contains))
-                .limit(taskIds.size())
-                .toList());
-    }
-
-    /** Returns the calls of {@code batch} that precede one with an earlier position, or none if a part has failed. */
-    static List<PendingEnqueue> findOvertakingCalls(List<PendingEnqueue> batch, List<TaskPosition> positions) {
-        Map<PendingEnqueue.TaskId, Integer> indexesByTask = new HashMap<>();
-        for (TaskPosition position : positions) indexesByTask.put(position.taskId, indexesByTask.size());
-        List<PendingEnqueue> calls = new ArrayList<>();
-        int minIndex = positions.size();
-        for (PendingEnqueue call : Lists.reverse(batch)) {
-            if (call.state != PendingEnqueue.State.WAITING) return List.of();
-            int index = indexesByTask.getOrDefault(call.getTaskId(), positions.size());
-            if (index > minIndex) calls.add(call);
-            else minIndex = index;
-        }
-        return calls;
+        List<TaskPosition> batchPositions = batch.stream().map(PendingEnqueue::getPosition).distinct().toList();
+        return batchPositions.equals(positions.subList(0, Math.min(positions.size(), batchPositions.size())));
     }
 }

@@ -53,6 +53,10 @@ final class EnqueueWindows {
         return !windowsByDestination.isEmpty();
     }
 
+    boolean hasWindow(Destination destination) {
+        return windowsByDestination.containsKey(destination);
+    }
+
     boolean hasWaitingCalls(Destination destination) {
         Window window = windowsByDestination.get(destination);
         return window != null && window.hasWaitingCalls();

@@ -1,8 +1,9 @@
 package io.fenceq.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
-import io.fenceq.protocol.v1.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -11,72 +12,66 @@ import org.jspecify.annotations.Nullable;
 final class PendingEnqueue {
     enum State {
         WAITING,
+        /** It has one try in flight, which names an unconfirmed predecessor. */
+        PIPELINED,
+        /** No unconfirmed task precedes its request, which is retried until its deadline. */
         SENT,
         FINISHED
     }
 
-    record TaskId(String queue, String orderingKey, String taskKey) {
-        /** Not the 31 of String, with which ("a1", "b22") and ("a2", "b12") would collide. */
-        private static final int HASH_FACTOR = 0x9e3779b1;
-
-        /** See {@link AttemptId#equals}. */
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof TaskId id
-                    && taskKey.equals(id.taskKey)
-                    && orderingKey.equals(id.orderingKey)
-                    && queue.equals(id.queue);
-        }
-
-        @Override
-        public int hashCode() {
-            return (queue.hashCode() * HASH_FACTOR + orderingKey.hashCode()) * HASH_FACTOR + taskKey.hashCode();
-        }
+    /** The lookup of the call's own task, which may show that the call is a duplicate. */
+    enum Lookup {
+        NOT_STARTED,
+        PENDING,
+        ENDED
     }
 
     final EnqueueTaskRequest task;
     final long deadlineMillis;
     final CompletableFuture<EnqueueTaskResponse> result;
 
-    private final TaskId taskId;
-
     State state = State.WAITING;
+    Lookup lookup = Lookup.NOT_STARTED;
 
     /** The index among all keyed enqueues of the client, in call order. */
     long callIndex;
 
+    /** The {@code call_id} of the request in flight, or 0 if no other unconfirmed task precedes this one. */
+    long callId;
+
     boolean hasDeadlineTimer;
-
-    boolean isLookupStarted;
-
-    /** The result of looking the task up, because it precedes an earlier position in its {@link #atomicBatch}. */
-    @Nullable
-    Response lookupResponse;
 
     /** The tasks, this one included, that are sent together or not at all. They share this list. */
     @Nullable
     List<PendingEnqueue> atomicBatch;
 
+    private @Nullable TaskPosition position;
+
     PendingEnqueue(EnqueueTaskRequest task, long deadlineMillis, CompletableFuture<EnqueueTaskResponse> result) {
         this.task = task;
-        this.taskId = new TaskId(task.getQueue(), task.getOrderingKey(), task.getTaskKey());
         this.deadlineMillis = deadlineMillis;
         this.result = result;
     }
 
-    TaskId getTaskId() {
-        return taskId;
+    /** The task has an ordering key. */
+    TaskPosition getPosition() {
+        return requireNonNull(position);
+    }
+
+    void setPosition(TaskPosition position) {
+        this.position = position;
     }
 
     String getQueue() {
         return task.getQueue();
     }
 
-    boolean isKnownDuplicate() {
-        return lookupResponse != null && lookupResponse.hasGetTask();
-    }
-
     boolean hasSamePayload(PendingEnqueue other) {
         return task.getPayload().equals(other.task.getPayload());
+    }
+
+    /** A duplicate commits nothing, so the other tasks stay atomic without it. */
+    void leaveAtomicBatch() {
+        if (atomicBatch != null) atomicBatch.remove(this);
     }
 }

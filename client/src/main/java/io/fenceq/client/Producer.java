@@ -26,7 +26,7 @@ public final class Producer {
     private final RequestRouter router;
     private final RetryingCaller caller;
     private final KeySequencer sequencer;
-    private final KeySequencer.Results results = new EnqueueResults();
+    private final EnqueueResults results = new FutureResults();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private int pendingCallCount;
     private long pendingBytes;
@@ -45,7 +45,7 @@ public final class Producer {
         Problem refusal = reserveBuffer(task.getSerializedSize());
         var enqueue = new PendingEnqueue(task, computeDeadlineMillis(), result);
         if (task.hasOrderingKey()) {
-            sequencer.add(enqueue, refusal);
+            sequencer.addCall(enqueue, refusal);
         } else if (refusal != null) {
             results.fail(enqueue, FenceqException.create(refusal, false));
         } else {
@@ -77,7 +77,7 @@ public final class Producer {
             // The buffer only fills up meanwhile, so the last task's refusal stands for all.
             Problem refusal = null;
             for (PendingEnqueue enqueue : batch) refusal = reserveBuffer(enqueue.task.getSerializedSize());
-            for (PendingEnqueue enqueue : List.copyOf(batch)) sequencer.add(enqueue, refusal);
+            for (PendingEnqueue enqueue : List.copyOf(batch)) sequencer.addCall(enqueue, refusal);
         }
     }
 
@@ -85,8 +85,8 @@ public final class Producer {
     public void call(Request request, CompletableFuture<Response> result) {
         int requestBytes = request.getSerializedSize();
         RetryingCaller.Callback callback = (response, mayBeApplied) -> {
-            if (response.hasCreateQueue()) sequencer.getGroups().recordQueue(response.getCreateQueue());
-            if (response.hasGetQueue()) sequencer.getGroups().recordQueue(response.getGetQueue());
+            if (response.hasCreateQueue()) sequencer.groups.recordQueue(response.getCreateQueue());
+            if (response.hasGetQueue()) sequencer.groups.recordQueue(response.getGetQueue());
             if (response.hasProblem()) {
                 result.completeExceptionally(
                         FenceqException.create(response.getProblem(), mayBeApplied && !isReadOnly(request)));
@@ -105,12 +105,12 @@ public final class Producer {
 
     /** See {@link FenceqClient#resumeOrderingKey}. */
     public void resumeOrderingKey(String queue, String orderingKey) {
-        sequencer.resumeKey(queue, orderingKey);
+        sequencer.suspensions.resumeKey(queue, orderingKey);
     }
 
     /** See {@link FenceqClient#resumeAllOrderingKeys}. */
     public void resumeAllOrderingKeys() {
-        sequencer.resumeAllKeys();
+        sequencer.suspensions.resumeAllKeys();
     }
 
     /** Closes the connections once every call has its result. No call may follow. */
@@ -137,7 +137,7 @@ public final class Producer {
     }
 
     private void handleClusterChange() {
-        sequencer.requireResumeOfMarkers();
+        sequencer.suspensions.requireResumeOfSuspendedKeys();
     }
 
     private static boolean isReadOnly(Request request) {
@@ -173,7 +173,7 @@ public final class Producer {
         termination.complete(null);
     }
 
-    private final class EnqueueResults implements KeySequencer.Results {
+    private final class FutureResults implements EnqueueResults {
         @Override
         public void succeed(PendingEnqueue enqueue, EnqueueTaskResponse response) {
             enqueue.result.complete(response);

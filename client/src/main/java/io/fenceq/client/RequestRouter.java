@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A producer's connections. Each try of an enqueue goes to its owner's broker if hints name that broker and it is
- * connected, and otherwise to any broker. Order does not depend on the choice: a key has one unresolved request.
+ * connected, and otherwise to any broker. Order does not depend on the choice: see {@link KeySequencer}.
  */
 final class RequestRouter {
     static final int UNKNOWN_PARTITION = -1;

@@ -71,6 +71,45 @@ final class RetryingCaller {
         new RetryingCall(request, position, deadlineMillis, callback).send();
     }
 
+    /** Sends the request of a pipelined {@code call} once. */
+    void tryPipelinedCall(Request.Builder request, PendingEnqueue call, Callback callback) {
+        new PipelinedTry(request, call, callback).sendPermitted();
+    }
+
+    /** Returns whether the enqueues of the partition of {@code task} wait for permits. */
+    boolean isThrottled(EnqueueTaskRequest task) {
+        return windows.isActive() && windows.hasWindow(findDestination(task));
+    }
+
+    private EnqueueWindows.Destination findDestination(EnqueueTaskRequest task) {
+        return new EnqueueWindows.Destination(task.getQueue(), router.findPartition(task));
+    }
+
+    private final class PipelinedTry extends RetryingCall {
+        private final PendingEnqueue call;
+
+        PipelinedTry(Request.Builder request, PendingEnqueue call, Callback callback) {
+            super(request, call.getPosition(), call.deadlineMillis, callback);
+            this.call = call;
+        }
+
+        @Override
+        boolean isAbandoned() {
+            return call.state != PendingEnqueue.State.PIPELINED;
+        }
+
+        /** A missing predecessor says nothing about the broker's capacity. */
+        @Override
+        void updateWindow(@Nullable Problem problem) {
+            if (problem == null || problem.getCode() != ErrorCode.PREDECESSOR_MISSING) super.updateWindow(problem);
+        }
+
+        @Override
+        boolean scheduleRetry(boolean isStreamLost) {
+            return false;
+        }
+    }
+
     private class RetryingCall extends Exchange implements EnqueueWindows.Call {
         private final long callDeadlineMillis;
         private final Callback callback;
@@ -148,9 +187,7 @@ final class RetryingCaller {
         @Override
         void onResponse(Response response, boolean isStreamLost) {
             Problem problem = findProblem(response);
-            Problem refusal = problem != null && problem.getCode() == ErrorCode.OVERLOADED ? problem : null;
-            if ((refusal != null || windows.isActive()) && isEnqueue())
-                windows.recordResponse(getDestination(), countTasks(), refusal);
+            updateWindow(problem);
             if (problem == null) {
                 retryPolicy.recordSuccess();
                 callback.onResult(response, true);
@@ -159,15 +196,18 @@ final class RetryingCaller {
             }
         }
 
+        void updateWindow(@Nullable Problem problem) {
+            Problem refusal = problem != null && problem.getCode() == ErrorCode.OVERLOADED ? problem : null;
+            if ((refusal != null || windows.isActive()) && isEnqueue())
+                windows.recordResponse(getDestination(), countTasks(), refusal);
+        }
+
         private boolean isEnqueue() {
             return countTasks() > 0;
         }
 
         private EnqueueWindows.Destination getDestination() {
-            if (destination == null) {
-                EnqueueTaskRequest task = Enqueues.getFirstTask(request);
-                destination = new EnqueueWindows.Destination(task.getQueue(), router.findPartition(task));
-            }
+            if (destination == null) destination = findDestination(Enqueues.getFirstTask(request));
             return destination;
         }
 
@@ -180,7 +220,7 @@ final class RetryingCaller {
             }
         }
 
-        private boolean scheduleRetry(boolean isStreamLost) {
+        boolean scheduleRetry(boolean isStreamLost) {
             long delayMillis = isStreamLost ? 0 : drawRetryDelayMillis();
             if (environment.getTimeMillis() + delayMillis >= callDeadlineMillis) return false;
             deadlineMillis = callDeadlineMillis;

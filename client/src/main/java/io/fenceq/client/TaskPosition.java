@@ -1,11 +1,20 @@
 package io.fenceq.client;
 
+import java.util.List;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** A task's position in the order of its key, shared by all calls for that task. See {@link KeySequencer}. */
+/** A task's position in the order of its key, shared by all calls for that task. See {@link PositionTable}. */
 final class TaskPosition {
-    final PendingEnqueue.TaskId taskId;
+    final TaskIdentity identity;
+    final KeyOrder order;
+
+    // The neighbors in that order.
+    @Nullable
+    TaskPosition previous;
+
+    @Nullable
+    TaskPosition next;
 
     /** The calls without a result, in call order. */
     final ArrayDeque<PendingEnqueue> calls = new ArrayDeque<>(1);
@@ -13,7 +22,7 @@ final class TaskPosition {
     /** The {@link PendingEnqueue#callIndex} by which the positions of a key are sorted. */
     long firstCallIndex;
 
-    long firstCallMillis;
+    final long firstCallMillis;
 
     /** The history ID that a stream had at {@link #firstCallMillis}, if the task has been sent on such a stream. */
     @Nullable
@@ -25,6 +34,11 @@ final class TaskPosition {
 
     /** Its result must be known before any later task is sent. */
     boolean mustBeSentAlone;
+
+    /** The task was committed after an earlier call had failed, so this is probably that call's repeat. */
+    boolean isResolved;
+
+    boolean hasFailedCall;
 
     /** Whether a call has failed for another reason than an earlier task's failure. */
     boolean hasOwnFailure;
@@ -43,15 +57,16 @@ final class TaskPosition {
     /** The order of the key is no longer known, so committing this task must not end the suspension. */
     boolean requiresResume;
 
-    TaskPosition(PendingEnqueue.TaskId taskId, long firstCallIndex, long firstCallMillis) {
-        this.taskId = taskId;
+    TaskPosition(TaskIdentity identity, KeyOrder order, long firstCallIndex, long firstCallMillis) {
+        this.identity = identity;
+        this.order = order;
         this.firstCallIndex = firstCallIndex;
         this.firstCallMillis = firstCallMillis;
-        this.causeQueue = taskId.queue();
+        this.causeQueue = identity.queue();
     }
 
     /** Returns whether every call has failed, so that the position suspends the later ones. */
-    boolean isMarker() {
+    boolean isFailed() {
         return calls.isEmpty() && !isRemoved;
     }
 
@@ -60,7 +75,25 @@ final class TaskPosition {
         return calls.isEmpty() || calls.element().callIndex != firstCallIndex;
     }
 
+    List<PendingEnqueue> listCalls() {
+        return List.copyOf(calls);
+    }
+
+    /** Makes {@code call} wait again, because its request has failed. */
+    void returnCall(PendingEnqueue call, boolean mayTryBeApplied) {
+        call.state = PendingEnqueue.State.WAITING;
+        isSent = false;
+        mayBeApplied |= mayTryBeApplied;
+        order.pipelineEnd = null;
+    }
+
+    String describeSuspension() {
+        return "orderingKey '" + identity.orderingKey() + "' is suspended because the enqueue of taskKey '"
+                + identity.taskKey() + "' to queue '" + identity.queue() + "' failed; "
+                + (requiresResume ? "" : "enqueue that task again or ") + "call resumeOrderingKey";
+    }
+
     String getQueue() {
-        return taskId.queue();
+        return identity.queue();
     }
 }

@@ -1,5 +1,6 @@
 package io.fenceq.client;
 
+import io.fenceq.protocol.v1.Predecessor;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -87,6 +88,14 @@ public final class TaskRequest {
      */
     public TaskRequest withScheduleAt(Instant scheduleAt) {
         return withOptions(options.toBuilder().setScheduleAt(toDueMillis(scheduleAt)));
+    }
+
+    /**
+     * The enqueue is retried until the task {@code predecessorTaskKey} of {@code queue}, which has the same ordering group and
+     * ordering key, is committed. Only a task that another client enqueues needs this.
+     */
+    public TaskRequest withPredecessor(String queue, String predecessorTaskKey) {
+        return withOptions(options.toBuilder().setAfter(Predecessor.newBuilder().setQueue(queue).setTaskKey(checkUnicode("predecessorTaskKey", predecessorTaskKey))));
     }
 
     /** Rounds up, because a task never runs early. */

@@ -1,5 +1,8 @@
 package io.fenceq.client;
 
+import io.fenceq.protocol.Enqueues;
+import java.util.HashMap;
+import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -31,12 +34,19 @@ class ProducerOrderPropertyTest {
 
     @Test
     void sendsTasksInOrderOfTheirFirstCalls() {
-        for (int seed = 0; seed < 3_000; seed++) assertDoesNotThrow(new RandomHistory(seed)::runSteps, "seed=" + seed);
+        int pipelinedCommitCount = 0;
+        for (int seed = 0; seed < 3_000; seed++) {
+            var history = new RandomHistory(seed);
+            assertDoesNotThrow(history::runSteps, "seed=" + seed);
+            pipelinedCommitCount += history.pipelinedCommitCount;
+        }
+        assertTrue(pipelinedCommitCount > 300, "pipelinedCommitCount=" + pipelinedCommitCount);
     }
 
     private record Call(EnqueueTaskRequest task, CompletableFuture<EnqueueTaskResponse> result) {}
 
-    private record ReceivedRequest(ScriptedStream stream, Request request) {}
+    /** {@code earlierTasks} held the positions before the request's task when it arrived. */
+    private record ReceivedRequest(ScriptedStream stream, Request request, List<EnqueueTaskRequest> earlierTasks) {}
 
     private static final class RandomHistory {
         private final ScriptedEnvironment environment = new ScriptedEnvironment();
@@ -48,10 +58,13 @@ class ProducerOrderPropertyTest {
         private final List<ReceivedRequest> unansweredRequests = new ArrayList<>();
         private final Set<EnqueueTaskRequest> committedTasks = new HashSet<>();
 
+        private final Map<EnqueueTaskRequest, Long> callIdsByTask = new HashMap<>();
+
         /** The model: the tasks that hold a position, in its order. */
         private final Set<EnqueueTaskRequest> positions = new LinkedHashSet<>();
 
         private int taskCount;
+        private int pipelinedCommitCount;
 
         RandomHistory(int seed) {
             random = new SplittableRandom(seed);
@@ -160,17 +173,18 @@ class ProducerOrderPropertyTest {
             receiveRequests();
         }
 
-        /** Any request may commit, so its uncommitted tasks must be the first of their group. */
+        /** Any request without a predecessor may commit, so its uncommitted tasks must be the first of their group. */
         private void receiveRequests() {
             environment.advance(0);
             for (ScriptedStream stream : environment.streams) {
                 for (Request request : stream.takeRequests()) {
-                    unansweredRequests.add(new ReceivedRequest(stream, request));
                     List<EnqueueTaskRequest> tasks = listTasks(request).stream()
+                            .map(RandomHistory::stripTask)
                             .filter(task -> !committedTasks.contains(task))
                             .distinct()
                             .toList();
-                    if (tasks.isEmpty()) continue;
+                    unansweredRequests.add(new ReceivedRequest(stream, request, tasks.isEmpty() ? List.of() : listEarlierTasks(tasks.get(0))));
+                    if (tasks.isEmpty() || request.getEnqueueTask().hasAfter()) continue;
                     assertEquals(
                             listPositions(tasks.get(0).getQueue())
                                     .limit(tasks.size())
@@ -208,6 +222,10 @@ class ProducerOrderPropertyTest {
         private void executeRequest(ReceivedRequest received) {
             unansweredRequests.remove(received);
             Request request = received.request();
+            if (!checkPredecessor(received)) {
+                if (!received.stream().isClosed) received.stream().refuse(request, ErrorCode.PREDECESSOR_MISSING);
+                return;
+            }
             listTasks(request).forEach(this::commitTask);
             if (received.stream().isClosed) return;
             boolean isMissing = request.hasGetTask()
@@ -218,9 +236,30 @@ class ProducerOrderPropertyTest {
             else received.stream().accept(request);
         }
 
+        /** Returns the owner's decision. If it lets a request pass, all tasks before it must be committed. */
+        private boolean checkPredecessor(ReceivedRequest received) {
+            EnqueueTaskRequest task = received.request().getEnqueueTask();
+            if (!task.hasAfter()) return true;
+            Long callId = callIdsByTask.get(createTask(Enqueues.getPredecessorQueue(task), task.getAfter().getTaskKey()));
+            if (callId == null || (task.getAfter().getCallId() != 0 && task.getAfter().getCallId() != callId)) return false;
+            assertTrue(committedTasks.containsAll(received.earlierTasks()), task::toString);
+            pipelinedCommitCount++;
+            return true;
+        }
+
         private void commitTask(EnqueueTaskRequest task) {
-            committedTasks.add(task);
-            positions.remove(task);
+            committedTasks.add(stripTask(task));
+            callIdsByTask.putIfAbsent(stripTask(task), task.getCallId());
+            positions.remove(stripTask(task));
+        }
+
+        /** Returns the task as the application has passed it. */
+        private static EnqueueTaskRequest stripTask(EnqueueTaskRequest task) {
+            return task.toBuilder().clearAfter().clearCallId().build();
+        }
+
+        private List<EnqueueTaskRequest> listEarlierTasks(EnqueueTaskRequest task) {
+            return listPositions(task.getQueue()).takeWhile(other -> !other.equals(task)).toList();
         }
 
         private Stream<EnqueueTaskRequest> listPositions(String queue) {

@@ -1,5 +1,10 @@
 package io.fenceq.client;
 
+import io.fenceq.protocol.v1.Predecessor;
+import io.fenceq.protocol.ContentDigest;
+import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -128,11 +133,96 @@ class ProducerTest {
     }
 
     @Test
+    void pipelinesTasksOfOneKeyAndNamesOnlyUnconfirmedPredecessors() {
+        enqueue("q", "charge", "k");
+        enqueue("q", "fee", "k");
+        var refund = enqueue("q", "refund", "k");
+        List<Request> requests = takePipelinedEnqueues("charge", "fee", "refund");
+
+        assertEquals(TaskRequest.of("charge", "").withOrderingKey("k").toProto("q"), requests.get(0).getEnqueueTask());
+        EnqueueTaskRequest fee = requests.get(1).getEnqueueTask();
+        assertEquals(
+                Predecessor.newBuilder().setTaskKey("charge").setContentDigest(new ContentDigest().digestContent("k", ByteString.EMPTY)).build(),
+                fee.getAfter());
+        assertNotEquals(0, fee.getCallId());
+        assertEquals(Predecessor.newBuilder().setTaskKey("fee").setCallId(fee.getCallId()).build(), requests.get(2).getEnqueueTask().getAfter());
+        requests.forEach(getStream()::accept);
+        assertNotNull(refund.getNow(null));
+        enqueue("q", "later", "k");
+        assertFalse(takeEnqueue("later").getEnqueueTask().hasAfter());
+    }
+
+    @Test
+    void pipelinesAcrossQueuesOfAKnownGroupAndBehindABatch() {
+        for (String queue : List.of("pay.charges", "pay.refunds"))
+            producer.call(Request.newBuilder().setGetQueue(GetQueueRequest.newBuilder().setQueue(queue)).build(), new CompletableFuture<>());
+        acceptLookups(2);
+        enqueueBatchInto("pay.charges", "k", "debit", "credit");
+        long callId = takeEnqueue("debit", "credit").getEnqueueTasks().getTasks(1).getCallId();
+        enqueue("pay.refunds", "refund", "k");
+
+        assertNotEquals(0, callId);
+        assertEquals(
+                Predecessor.newBuilder().setQueue("pay.charges").setTaskKey("credit").setCallId(callId).build(),
+                takeEnqueue("refund").getEnqueueTask().getAfter());
+    }
+
+    @Test
+    void limitsThePipelinedTasksOfAKey() {
+        for (int index = 0; index < KeySequencer.MAX_PIPELINED_TASKS + 2; index++) enqueue("q", "task-" + index, "k");
+        List<Request> requests = getStream().takeRequests();
+        assertEquals(KeySequencer.MAX_PIPELINED_TASKS, requests.size());
+
+        requests.forEach(getStream()::accept);
+        takeEnqueue("task-1000", "task-1001");
+    }
+
+    @Test
+    void pipelinesNothingWhileThePartitionIsOverloaded() {
+        enqueue("q", "charge", "k");
+        getStream().refuse(takeEnqueue("charge"), ErrorCode.OVERLOADED);
+        enqueue("q", "refund", "k");
+        environment.advance(100);
+
+        takeEnqueue("charge");
+    }
+
+    @Test
+    void resumeRejectsPipelinedCallWhoseTryIsInFlight() {
+        enqueue("q", "charge", "k");
+        var refund = enqueue("q", "refund", "k");
+        List<Request> requests = takePipelinedEnqueues("charge", "refund");
+        getStream().refuse(requests.get(0), ErrorCode.TASK_KEY_CONFLICT);
+        producer.resumeOrderingKey("q", "k");
+        getStream().refuse(requests.get(1), ErrorCode.PREDECESSOR_MISSING);
+
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(refund));
+        assertTrue(getFailure(refund).isOutcomeUnknown());
+        assertEquals(List.of(), getStream().takeRequests());
+    }
+
+    @Test
+    void retriesAloneUntilTheApplicationsPredecessorIsCommitted() {
+        enqueue("q", "fee", "k");
+        EnqueueTaskRequest refund = TaskRequest.of("refund", "").withOrderingKey("k").withPredecessor("charges", "charge").toProto("q");
+        producer.enqueueTask(refund, new CompletableFuture<>());
+        enqueue("q", "later", "k");
+        getStream().accept(takeEnqueue("fee"));
+        getStream().refuse(takeEnqueue("refund"), ErrorCode.PREDECESSOR_MISSING);
+        environment.advance(100);
+
+        Request retry = takeEnqueue("refund");
+        assertEquals(refund, retry.getEnqueueTask());
+        getStream().accept(retry);
+        takeEnqueue("later");
+    }
+
+    @Test
     void holdsLaterTasksOfKeyAcrossRetriesAndThenSendsThemAsOneBatch() {
         enqueue("q", "charge", "k");
         enqueue("q", "refund", "k");
         var last = enqueue("q", "fee", "k");
-        getStream().refuse(takeEnqueue("charge"), ErrorCode.OUTCOME_UNKNOWN);
+        getStream().refuse(takeFirstAndRefuseSuccessors("charge", "refund", "fee"), ErrorCode.OUTCOME_UNKNOWN);
         environment.advance(100);
         getStream().accept(takeEnqueue("charge"));
         getStream().accept(takeEnqueue("refund", "fee"));
@@ -167,7 +257,7 @@ class ProducerTest {
     void suspendsKeyInItsGroupUntilFailedTaskSucceeds() {
         var charge = enqueue("pay.charges", "charge", "k");
         var queued = enqueue("pay.charges", "fee", "k");
-        getStream().refuse(takeEnqueue("charge"), ErrorCode.INVALID_ARGUMENT);
+        getStream().refuse(takeFirstAndRefuseSuccessors("charge", "fee"), ErrorCode.INVALID_ARGUMENT);
         var later = enqueue("pay.refunds", "refund", "k");
         enqueue("mail.receipts", "receipt", "k");
         acceptLookups(3);
@@ -198,7 +288,8 @@ class ProducerTest {
         producer.enqueueTask(
                 TaskRequest.of("charge", "other").withOrderingKey("k").toProto("q"), new CompletableFuture<>());
         var refund = enqueue("q", "refund", "k");
-        for (String taskKey : List.of("first", "charge", "fee")) getStream().accept(takeEnqueue(taskKey));
+        getStream().accept(takeFirstAndRefuseSuccessors("first", "charge"));
+        for (String taskKey : List.of("charge", "fee")) getStream().accept(takeEnqueue(taskKey));
         getStream().refuse(takeEnqueue("charge"), ErrorCode.TASK_KEY_CONFLICT);
 
         assertTrue(duplicate.getNow(null).getDuplicate());
@@ -241,17 +332,12 @@ class ProducerTest {
         getStream().refuse(takeEnqueue("refund"), ErrorCode.PERMISSION_DENIED);
 
         var failedRepeat = enqueue("q", "charge", "k");
-        getStream().refuse(takeEnqueue("charge"), ErrorCode.PERMISSION_DENIED);
+        for (int index = 0; index < 2; index++) getStream().refuse(getStream().takeRequest(), ErrorCode.PERMISSION_DENIED);
         assertTrue(getFailure(failedRepeat).isOutcomeUnknown());
 
         var repeat = enqueue("q", "charge", "k");
-        Request request = takeEnqueue("charge");
         assertFalse(repeat.isDone(), "only a broker can tell whether the task still exists");
-        getStream()
-                .respond(
-                        request,
-                        Response.newBuilder()
-                                .setEnqueueTask(EnqueueTaskResponse.newBuilder().setDuplicate(true)));
+        answerLookups("charge");
         assertTrue(repeat.getNow(null).getDuplicate());
         enqueue("q", "refund", "k");
         takeEnqueue("refund");
@@ -271,7 +357,7 @@ class ProducerTest {
         producer.resumeAllOrderingKeys();
         enqueue("q", "charge", "k");
         enqueue("q", "refund", "k");
-        takeEnqueue("charge", "refund");
+        takePipelinedEnqueues("charge", "refund");
     }
 
     @Test
@@ -352,8 +438,7 @@ class ProducerTest {
         enqueue("q", "first", "k");
         enqueue("q", "charge", "k");
         var refund = enqueue("q", "refund", "k");
-        getStream().accept(takeEnqueue("first"));
-        takeEnqueue("charge", "refund");
+        getStream().accept(takePipelinedEnqueues("first", "charge", "refund").get(0));
         environment.advance(31_000);
         getStream().takeRequests();
         assertTrue(getFailure(refund).isOutcomeUnknown());
@@ -373,7 +458,7 @@ class ProducerTest {
         enqueue("q", "first", "k");
         var valid = enqueue("q", "valid", "k");
         var conflicting = enqueue("q", "conflicting", "k");
-        getStream().accept(takeEnqueue("first"));
+        getStream().accept(takeFirstAndRefuseSuccessors("first", "valid", "conflicting"));
         var refusal = EnqueueResult.newBuilder().setProblem(Problems.create(ErrorCode.TASK_KEY_CONFLICT, "scripted"));
         getStream()
                 .respond(
@@ -454,15 +539,16 @@ class ProducerTest {
     }
 
     @Test
-    void sendsRepeatOfRefusedDuplicateAheadOfRefusedSuccessor() {
+    void confirmsRepeatOfRefusedDuplicateAheadOfRefusedSuccessor() {
         producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
         for (String taskKey : List.of("charge", "charge", "refund")) enqueue("q", taskKey, "k");
         getStream().accept(takeEnqueue("charge"));
 
-        for (String taskKey : List.of("charge", "refund")) {
-            enqueue("q", taskKey, "k");
-            getStream().accept(takeEnqueue(taskKey));
-        }
+        var repeat = enqueue("q", "charge", "k");
+        answerLookups("charge");
+        assertTrue(repeat.getNow(null).getDuplicate());
+        enqueue("q", "refund", "k");
+        takeEnqueue("refund");
     }
 
     @Test
@@ -505,7 +591,7 @@ class ProducerTest {
     void requiresResumeAfterTooManyRejectionsOfOneKey() {
         enqueue("q", "charge", "k");
         getStream().refuse(takeEnqueue("charge"), ErrorCode.INVALID_ARGUMENT);
-        for (int index = 0; index <= KeySequencer.MAX_REJECTED_PER_KEY; index++) enqueue("q", "fee-" + index, "k");
+        for (int index = 0; index <= KeySuspensions.MAX_REJECTED_PER_KEY; index++) enqueue("q", "fee-" + index, "k");
         getStream().refuse(getStream().takeRequest(), ErrorCode.TASK_NOT_FOUND);
 
         assertInstanceOf(OrderingKeySuspendedException.class, getFailure(enqueue("q", "charge", "k")));
@@ -518,12 +604,12 @@ class ProducerTest {
     void suspendsAllKeysRatherThanForgetOne() {
         producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
         enqueue("q", "other", "other-key");
-        for (int index = 0; index <= KeySequencer.MAX_MARKERS; index++) enqueue("q", "charge", "key-" + index);
+        for (int index = 0; index <= PositionTable.MAX_FAILED_POSITIONS; index++) enqueue("q", "charge", "key-" + index);
         getStream().accept(takeEnqueue("other"));
 
         assertInstanceOf(
                 OrderingKeySuspendedException.class,
-                getFailure(enqueue("q", "refund", "key-" + KeySequencer.MAX_MARKERS)));
+                getFailure(enqueue("q", "refund", "key-" + PositionTable.MAX_FAILED_POSITIONS)));
         producer.resumeAllOrderingKeys();
         enqueue("q", "refund", "key-0");
         takeEnqueue("refund");
@@ -728,9 +814,10 @@ class ProducerTest {
         enqueueBatch("k", "debit", "credit");
         getStream().refuse(takeEnqueue("debit", "credit"), ErrorCode.TASK_KEY_CONFLICT);
 
-        for (var result : enqueueBatch("k", "debit", "fee"))
-            assertFalse(getFailure(result).isOutcomeUnknown());
-        assertTrue(getStream().takeRequests().stream().allMatch(Request::hasGetTask));
+        var results = enqueueBatch("k", "debit", "fee");
+        answerLookups();
+        for (var result : results) assertFalse(getFailure(result).isOutcomeUnknown());
+        assertEquals(List.of(), getStream().takeRequests());
     }
 
     @Test
@@ -744,13 +831,16 @@ class ProducerTest {
 
         enqueueBatch("k", "charge");
         getStream().accept(takeEnqueue("charge"));
-        enqueueBatch("k", "charge", "refund");
-        getStream().accept(takeEnqueue("charge", "refund"));
+        var results = enqueueBatch("k", "charge", "refund");
+        getStream().accept(answerLookups("charge").get(0));
+        for (var result : results) assertNotNull(result.getNow(null));
 
-        // A reuse of the task key is a new call, which does not pass a later failure.
+        // A reuse of the expired task key is a new call, which does not pass a later failure.
         enqueueBatch("k", "fee");
         getStream().refuse(takeEnqueue("fee"), ErrorCode.PERMISSION_DENIED);
-        assertTrue(getFailureAfterLookup(enqueueBatch("k", "charge").get(0)) instanceof OrderingKeySuspendedException);
+        var reuse = enqueueBatch("k", "charge").get(0);
+        assertEquals(List.of(), answerLookups());
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(reuse));
     }
 
     @Test
@@ -761,11 +851,11 @@ class ProducerTest {
         getStream().refuse(takeEnqueue("fee"), ErrorCode.PERMISSION_DENIED);
 
         enqueueBatch("k", "debit", "credit", "fee");
-        getStream().takeRequests().forEach(getStream()::accept);
-        getStream().refuse(takeEnqueue("debit", "credit", "fee"), ErrorCode.PERMISSION_DENIED);
+        getStream().refuse(Iterables.getOnlyElement(answerLookups("debit", "credit")), ErrorCode.PERMISSION_DENIED);
         var results = enqueueBatch("k", "debit", "credit", "fee");
-        getStream().takeRequests().forEach(getStream()::accept);
-        getStream().accept(takeEnqueue("debit", "credit", "fee"));
+        Request request = Iterables.getOnlyElement(answerLookups("debit", "credit"));
+        assertEquals(List.of("fee"), listTaskKeys(request));
+        getStream().accept(request);
 
         for (var result : results) assertNotNull(result.getNow(null));
         enqueue("q", "later", "k");
@@ -779,7 +869,8 @@ class ProducerTest {
 
         var results = enqueueBatch("k", "refund", "charge");
 
-        assertInstanceOf(OrderingKeySuspendedException.class, getFailureAfterLookup(results.get(0)));
+        assertEquals(List.of(), answerLookups());
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(results.get(0)));
         assertInstanceOf(OrderingKeySuspendedException.class, getFailure(results.get(1)));
     }
 
@@ -819,10 +910,15 @@ class ProducerTest {
 
     @CanIgnoreReturnValue
     private List<CompletableFuture<EnqueueTaskResponse>> enqueueBatch(String orderingKey, String... taskKeys) {
+        return enqueueBatchInto("q", orderingKey, taskKeys);
+    }
+
+    @CanIgnoreReturnValue
+    private List<CompletableFuture<EnqueueTaskResponse>> enqueueBatchInto(String queue, String orderingKey, String... taskKeys) {
         List<EnqueueTaskRequest> tasks = new ArrayList<>();
         List<CompletableFuture<EnqueueTaskResponse>> results = new ArrayList<>();
         for (String taskKey : taskKeys) {
-            tasks.add(TaskRequest.of(taskKey, "").withOrderingKey(orderingKey).toProto("q"));
+            tasks.add(TaskRequest.of(taskKey, "").withOrderingKey(orderingKey).toProto(queue));
             results.add(new CompletableFuture<>());
         }
         producer.enqueueTasks(tasks, results);
@@ -846,6 +942,36 @@ class ProducerTest {
         Request request = getStream().takeRequest();
         assertEquals(List.of(expectedTaskKeys), listTaskKeys(request));
         return request;
+    }
+
+    /** Checks that one request per task was sent, and that each but the first names the one before it. */
+    @CanIgnoreReturnValue
+    private List<Request> takePipelinedEnqueues(String... expectedTaskKeys) {
+        List<Request> requests = getStream().takeRequests();
+        assertEquals(List.of(expectedTaskKeys), Lists.transform(requests, request -> request.getEnqueueTask().getTaskKey()));
+        for (int index = 1; index < requests.size(); index++)
+            assertEquals(expectedTaskKeys[index - 1], requests.get(index).getEnqueueTask().getAfter().getTaskKey());
+        return requests;
+    }
+
+    private Request takeFirstAndRefuseSuccessors(String... expectedTaskKeys) {
+        List<Request> requests = takePipelinedEnqueues(expectedTaskKeys);
+        for (Request request : Iterables.skip(requests, 1)) getStream().refuse(request, ErrorCode.PREDECESSOR_MISSING);
+        return requests.get(0);
+    }
+
+    /** Answers lookups of tasks until none is left, and returns the other requests. */
+    @CanIgnoreReturnValue
+    private List<Request> answerLookups(String... committedTaskKeys) {
+        List<Request> otherRequests = new ArrayList<>();
+        for (var requests = getStream().takeRequests(); !requests.isEmpty(); requests = getStream().takeRequests()) {
+            for (Request request : requests) {
+                if (!request.hasGetTask()) otherRequests.add(request);
+                else if (List.of(committedTaskKeys).contains(request.getGetTask().getTaskKey())) getStream().accept(request);
+                else getStream().refuse(request, ErrorCode.TASK_NOT_FOUND);
+            }
+        }
+        return otherRequests;
     }
 
     private static List<String> listTaskKeys(Request request) {

@@ -54,7 +54,7 @@ class RoutingTest {
 
         enqueueTask("account", "charge");
         enqueueTask("account", "refund");
-        assertEquals("charge", owner.takeRequest().getEnqueueTask().getTaskKey());
+        assertEquals(List.of("charge", "refund"), owner.takeRequests().stream().map(request -> request.getEnqueueTask().getTaskKey()).toList());
         owner.disconnect();
         assertEquals("charge", first.takeRequest().getEnqueueTask().getTaskKey());
     }

@@ -46,6 +46,7 @@ public final class Checkers {
                 new ConsistentRows(),
                 new DurableEnqueue(state),
                 new PerKeyOrder(state),
+                new Predecessors(state),
                 new NoSkippedTask(state),
                 new FencedAttempts(state),
                 new TruthfulResponses(state),
@@ -142,7 +143,8 @@ public final class Checkers {
                 checkHandOut(clientName, response.getExtendLease().getTask(), false);
             for (int index = 0; index < enqueues.size(); index++) {
                 EnqueueResult result = DurableEnqueue.getResult(response, index);
-                if (result.hasProblem())
+                // The SDK hides the refusal of a pipelined try that has overtaken its predecessor.
+                if (result.hasProblem() && result.getProblem().getCode() != ErrorCode.PREDECESSOR_MISSING)
                     enqueueErrorCounts.merge(result.getProblem().getCode(), 1, Integer::sum);
             }
         };

@@ -381,7 +381,8 @@ final class EnqueueOperation extends RequestOperation {
     /** Writes an EnqueueTaskResponse. */
     private void enqueue(Item item, FieldWriter output) {
         DeduplicationRow deduplication = item.deduplication;
-        boolean isApplied = call.isInDoubt && item.isCreatedByOwnCall();
+        // A client may repeat its call ID, and only one of its requests may report the task as new.
+        boolean isApplied = call.isInDoubt && item.newTask.options.getCallId() == 0 && item.isCreatedByOwnCall();
         DeduplicationRecord original = item.task.exists() ? null : discardIfDuplicate(item);
         if (original != null) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);

@@ -8,8 +8,13 @@ import {
   type Response,
 } from "./protocol.js";
 import { ResponseTimer, type SentRequest } from "./response-timer.js";
-import type { ReportedHistory } from "./task-position.js";
 import { getTimeMillis } from "./time.js";
+
+/** The latest `ServerFrame.historyId` of a stream, and the time of its arrival. */
+export interface ReportedHistory {
+  readonly id: string;
+  readonly reportedMillis: number;
+}
 
 /** One try of a request. It ends with exactly one call of `onResponse`, unless the connection is closed. */
 export interface Exchange {

@@ -64,11 +64,11 @@ export class FenceqClient {
    */
   resumeOrderingKey(queue: string, orderingKey: string): void {
     const key = toKeyText(orderingKey);
-    if (key !== undefined) this.#producer.sequencer.resumeKey(toQueueName(queue), key);
+    if (key !== undefined) this.#producer.sequencer.suspensions.resumeKey(toQueueName(queue), key);
   }
 
   resumeAllOrderingKeys(): void {
-    this.#producer.sequencer.resumeAllKeys();
+    this.#producer.sequencer.suspensions.resumeAllKeys();
   }
 
   /** Creates a queue, or confirms an identical one. */

@@ -18,7 +18,7 @@ export function findUnblockedPositions(positions: TaskPosition[], groups: Orderi
     unblockedByGroup.set(group, unblocked);
     hasUnknownGroup ||= knownGroup === undefined;
     if (hasUnknownGroup && unblockedByGroup.size > 1) break;
-    if (position.isSent || position.isMarker()) blockedGroups.add(group);
+    if (position.isSent || position.isFailed()) blockedGroups.add(group);
     if (!blockedGroups.has(group)) unblocked.push(position);
   }
   return [...unblockedByGroup.values()].filter((unblocked) => unblocked.length > 0);
@@ -40,29 +40,9 @@ export function selectCalls(positions: TaskPosition[]): PendingEnqueue[] {
   return batch;
 }
 
-/**
- * Returns false for an atomic `batch` of which a part has failed, or whose tasks are not the first of `positions` in
- * their order. Known duplicates commit nothing, so their order is irrelevant.
- */
+/** Returns false for an atomic `batch` of which a part has failed, or whose tasks are not the first of `positions`. */
 export function isSendable(batch: PendingEnqueue[], positions: TaskPosition[]): boolean {
   if (!batch[0].atomicBatch) return true;
   if (batch.some((call) => call.state !== "WAITING")) return false;
-  const duplicateIds = new Set(batch.filter((call) => call.lookupResponse?.getTask).map((call) => call.taskId));
-  const taskIds = [...new Set(batch.map((call) => call.taskId))].filter((taskId) => !duplicateIds.has(taskId));
-  const otherPositions = positions.filter(({ taskId }) => !duplicateIds.has(taskId));
-  return taskIds.every((taskId, index) => taskId === otherPositions.at(index)?.taskId);
-}
-
-/** Returns the calls of `batch` that precede one with an earlier position, or none if a part has failed. */
-export function findOvertakingCalls(batch: PendingEnqueue[], positions: TaskPosition[]): PendingEnqueue[] {
-  const indexesByTask = new Map(positions.map(({ taskId }, index) => [taskId, index]));
-  const calls: PendingEnqueue[] = [];
-  let minIndex = positions.length;
-  for (const call of [...batch].reverse()) {
-    if (call.state !== "WAITING") return [];
-    const index = indexesByTask.get(call.taskId) ?? positions.length;
-    if (index > minIndex) calls.push(call);
-    else minIndex = index;
-  }
-  return calls;
+  return [...new Set(batch.map((call) => call.position))].every((position, index) => position === positions.at(index));
 }

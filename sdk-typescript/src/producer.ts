@@ -24,7 +24,9 @@ export class Producer {
     private readonly settings: ClientSettings,
     openLink: LinkOpener,
   ) {
-    this.router = new RequestRouter(settings, openLink, () => this.sequencer.requireResumeOfMarkers());
+    this.router = new RequestRouter(settings, openLink, () =>
+      this.sequencer.suspensions.requireResumeOfSuspendedKeys(),
+    );
     this.caller = new RetryingCaller(this.router);
     this.sequencer = new KeySequencer(this.caller);
   }
@@ -34,7 +36,7 @@ export class Producer {
       const { task, byteCount, refusal } = prepareTask(queue, request);
       const overload = this.reserveBuffer(byteCount);
       const enqueue = this.createEnqueue(task, byteCount, this.computeDeadlineMillis(), resolve, reject);
-      this.sequencer.add(enqueue, refusal ?? overload);
+      this.sequencer.addCall(enqueue, refusal ?? overload);
     });
   }
 
@@ -52,7 +54,7 @@ export class Producer {
         const enqueue = this.createEnqueue(task, byteCount, deadlineMillis, resolve, reject);
         const key = task.orderingKey;
         if (key === undefined) {
-          this.sequencer.add(enqueue, refusal ?? overload);
+          this.sequencer.addCall(enqueue, refusal ?? overload);
           return;
         }
         const batch = batchesByKey.get(key) ?? { enqueues: [] };
@@ -66,7 +68,7 @@ export class Producer {
     if (listRefusal && list.length === 0) throw new FenceqError(listRefusal);
     const results = (list as TaskRequest[]).map(addTask);
     for (const { enqueues, refusal } of batchesByKey.values()) {
-      for (const enqueue of [...enqueues]) this.sequencer.add(enqueue, refusal);
+      for (const enqueue of [...enqueues]) this.sequencer.addCall(enqueue, refusal);
     }
     return results;
   }

@@ -3,7 +3,7 @@ import { BrokerConnection, TICK_MILLIS } from "./broker-connection.js";
 import type { Exchange } from "./broker-stream.js";
 import type { LinkOpener } from "./grpc-link.js";
 import type { ClientSettings } from "./options.js";
-import type { BrokerIdentity, QueueShards, Request, ServerFrame, ShardOwners } from "./protocol.js";
+import type { BrokerIdentity, EnqueueTaskRequest, QueueShards, Request, ServerFrame, ShardOwners } from "./protocol.js";
 
 const IDLE_TIMEOUT_MILLIS = 60_000;
 const MAX_CACHED_QUEUES = 200_000;
@@ -15,7 +15,7 @@ interface OwnerConnection {
 
 /**
  * A producer's connections. Each try of an enqueue goes to its owner's broker if hints name that broker and it is
- * connected, and otherwise to any broker. Order does not depend on the choice: a key has one unresolved request.
+ * connected, and otherwise to any broker. Order does not depend on the choice: see KeySequencer.
  */
 export class RequestRouter {
   private readonly defaultConnection: BrokerConnection;
@@ -44,15 +44,18 @@ export class RequestRouter {
     this.shardsByQueue.clear();
   }
 
+  /** Returns undefined unless a broker has sent a hint for the task's queue. */
+  findPartition(task: EnqueueTaskRequest): number | undefined {
+    const shards = this.shardsByQueue.get(task.queue);
+    return shards && getPartition(task, shards);
+  }
+
   private findOwner(request: Request): BrokerIdentity | undefined {
-    const task = request.enqueueTask ?? request.enqueueTasks?.tasks.at(0);
+    const task = findFirstTask(request);
     const shards = task && this.shardsByQueue.get(task.queue);
     if (!shards || !this.owners) return undefined;
-    const { firstShard, partitionCount } = shards;
     const { brokers, brokerNumbers } = this.owners;
-    const key = task.orderingKey ?? task.taskKey;
-    const partition = partitionCount === 1 ? 0 : Number(fingerprint64(key) % BigInt(partitionCount));
-    return brokers[brokerNumbers[(firstShard + partition) % brokerNumbers.length] - 1];
+    return brokers[brokerNumbers[(shards.firstShard + getPartition(task, shards)) % brokerNumbers.length] - 1];
   }
 
   /** Returns undefined until `owner` has accepted a stream, so no request waits for an unreachable address. */
@@ -132,4 +135,12 @@ export class RequestRouter {
       this.shardsByQueue.delete(oldestQueue);
     }
   }
+}
+
+export function findFirstTask({ enqueueTask, enqueueTasks }: Request): EnqueueTaskRequest | undefined {
+  return enqueueTask ?? enqueueTasks?.tasks.at(0);
+}
+
+function getPartition({ orderingKey, taskKey }: EnqueueTaskRequest, { partitionCount }: QueueShards): number {
+  return partitionCount === 1 ? 0 : Number(fingerprint64(orderingKey ?? taskKey) % BigInt(partitionCount));
 }

@@ -11,6 +11,11 @@ export function computeBackoffMillis(initialMillis: number, maxMillis: number, r
   return Math.ceil((Math.min(maxMillis, initialMillis * 2 ** retryCount) * (1 + Math.random())) / 2);
 }
 
+/** Returns the delay of a retry that follows `retryCount` earlier ones, without regard to the budget. */
+export function drawRetryDelayMillis(retryCount: number): number {
+  return computeBackoffMillis(INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS, retryCount);
+}
+
 /**
  * Jittered exponential backoff with a retry budget. A retry costs a token, and successes and time earn tokens. Without
  * a token a retry waits for the maximum backoff, so an outage of any size causes a bounded burst of retries.

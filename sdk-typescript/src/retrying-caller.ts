@@ -1,16 +1,14 @@
 import type { Exchange } from "./broker-stream.js";
-import { countDueElements, insertByDeadline } from "./deadline-order.js";
-import type { RequestRouter } from "./request-router.js";
-import { createProblem, findWaitingQuery } from "./protocol.js";
-import type { Operation, Problem, Request, Response } from "./protocol.js";
-import { RetryPolicy } from "./retry-policy.js";
-import type { TaskPosition } from "./task-position.js";
+import { EnqueueWindow, isSampled, type WindowCall } from "./enqueue-windows.js";
+import { createProblem, findWaitingQuery, type EnqueueTaskRequest, type Operation, type Problem } from "./protocol.js";
+import type { Request, Response } from "./protocol.js";
+import { findFirstTask, type RequestRouter } from "./request-router.js";
+import { drawRetryDelayMillis, RetryPolicy } from "./retry-policy.js";
+import type { PendingEnqueue, TaskPosition } from "./task-position.js";
 import { getTimeMillis, schedule } from "./time.js";
 
 /** No enqueue waits longer at a broker, so a longer timeout is not sent. */
 const MAX_SENT_TIMEOUT_MILLIS = 3000;
-/** A call yields only to one that is older by more than the longest backoff. */
-const MIN_YIELD_AGE_MILLIS = 3000;
 
 export interface Call {
   readonly operation: Operation;
@@ -19,6 +17,8 @@ export interface Call {
   /** Of the first task of an enqueue with an ordering key. */
   readonly position?: TaskPosition;
   readonly deadlineMillis: number;
+  /** Present if the request gets only one try, and only while this call is pipelined. */
+  pipelinedCall?: PendingEnqueue;
 }
 
 /**
@@ -27,39 +27,72 @@ export interface Call {
  */
 export type CallCallback = (response: Response, mayBeApplied: boolean) => void;
 
-interface RetryingCall {
-  readonly deadlineMillis: number;
-  /** Present for an enqueue. */
-  readonly queue?: string;
-  hasYielded: boolean;
-  sendRequest(): void;
-}
-
-/** The scheduled retry of a refused enqueue. Another call can take it over. */
-interface Backoff {
-  /** That of `call`. */
-  deadlineMillis: number;
-  call: RetryingCall;
-}
-
 /**
- * Repeats a request until it succeeds, fails with a problem that is not retryable, or reaches its deadline.
- *
- * Under overload, an enqueue gives every second of its turns to the oldest refused one of its queue, and takes over
- * that one's backoff. Old calls thus go first without more tries, and a refusing partition cannot starve the others.
+ * Repeats a request until it succeeds, fails with a problem that is not retryable, or reaches its deadline. Under
+ * overload, enqueues wait in an EnqueueWindow.
  */
 export class RetryingCaller {
   private readonly retryPolicy = new RetryPolicy();
-  /** The earliest deadline first. */
-  private readonly backoffsByQueue = new Map<string, Backoff[]>();
+  /** By `formatDestination`. */
+  private readonly windowsByDestination = new Map<string, EnqueueWindow>();
 
   constructor(private readonly router: RequestRouter) {}
 
+  /** Returns whether the enqueues of the partition of `task` wait for permits. */
+  isThrottled(task: EnqueueTaskRequest): boolean {
+    return this.findWindow(task) !== undefined;
+  }
+
   call(call: Call, callback: CallCallback): void {
+    const { request, byteCount, position, pipelinedCall } = call;
+    // The wait of a query extends the deadline, and all tries share that wait.
+    const query = findWaitingQuery(request);
+    const waitMillis = query?.waitMillis ?? 0;
+    const waitEndMillis = waitMillis > 0 ? getTimeMillis() + waitMillis : 0;
+    const deadlineMillis = call.deadlineMillis + Math.max(0, waitMillis);
+    const task = findFirstTask(request);
+    const taskCount = request.enqueueTasks?.tasks.length ?? 1;
     let retryCount = 0;
     let mayBeApplied = false;
+    /** The window whose permits the current try has used. A hint can change the task's destination meanwhile. */
+    let window: EnqueueWindow | undefined;
+    const fail = (problem: Problem) => callback({ id: 0, problem }, mayBeApplied);
+    const sendPermitted = () => {
+      const timeoutMillis = Math.max(1, Math.ceil(deadlineMillis - getTimeMillis()));
+      if (task && timeoutMillis < MAX_SENT_TIMEOUT_MILLIS) request.timeoutMillis = timeoutMillis;
+      if (query && waitMillis > 0) query.waitMillis = Math.max(0, Math.ceil(waitEndMillis - getTimeMillis()));
+      this.router.send(exchange);
+    };
+    const send = () => {
+      window = task && this.findWindow(task);
+      if (!task || !window) {
+        sendPermitted();
+        return;
+      }
+      const windowCall: WindowCall = { taskCount, deadlineMillis, sendPermitted, onExpired: fail };
+      // The repeat of a try in doubt is likely to be a cheap duplicate.
+      if (mayBeApplied || (retryCount === 0 && isSampled(task.taskKey))) window.sendCall(windowCall);
+      else window.submitCall(windowCall, retryCount > 0);
+    };
+    const scheduleRetry = (isStreamLost: boolean) => {
+      let delayMillis = 0;
+      // While other calls wait for the window, a retry only takes the turn of one of them, so it needs no budget.
+      if (!isStreamLost && window?.hasWaitingCalls()) delayMillis = drawRetryDelayMillis(retryCount++);
+      else if (!isStreamLost) delayMillis = this.retryPolicy.reserveRetryDelayMillis(retryCount++);
+      if (getTimeMillis() + delayMillis >= deadlineMillis) return false;
+      exchange.deadlineMillis = deadlineMillis;
+      if (isStreamLost) sendPermitted();
+      else schedule(delayMillis, send);
+      return true;
+    };
     const onResponse = (response: Response, isStreamLost: boolean) => {
       const problem = findProblem(call, response);
+      // A missing predecessor says nothing about the broker's capacity.
+      if (task && !(pipelinedCall && problem?.code === "PREDECESSOR_MISSING")) {
+        const refusal = problem?.code === "OVERLOADED" ? problem : undefined;
+        if (!window?.isOpen) window = this.findWindow(task) ?? (refusal && this.openWindow(task, refusal));
+        window?.recordResponse(taskCount, refusal);
+      }
       if (!problem) {
         this.retryPolicy.recordSuccess();
         callback(response, true);
@@ -68,73 +101,39 @@ export class RetryingCaller {
       mayBeApplied ||= problem.code === "OUTCOME_UNKNOWN" || isPartlyApplied(response);
       // A repair is not idempotent: its repeat could also retry or redrive the task's next failure.
       const isUnsafe = mayBeApplied && call.operation.startsWith("repair");
-      if (problem.retryable && !isUnsafe) {
-        const delayMillis = isStreamLost ? 0 : this.retryPolicy.reserveRetryDelayMillis(retryCount++);
-        if (getTimeMillis() + delayMillis < deadlineMillis) {
-          exchange.deadlineMillis = deadlineMillis;
-          if (isStreamLost) send();
-          else this.scheduleRetry(retryingCall, problem, delayMillis);
-          return;
-        }
-      }
-      callback({ id: 0, problem }, mayBeApplied);
+      if (!problem.retryable || isUnsafe || pipelinedCall || !scheduleRetry(isStreamLost)) fail(problem);
     };
-    const { request, byteCount } = call;
-    // The wait of a query extends the deadline, and all tries share that wait.
-    const query = findWaitingQuery(request);
-    const waitMillis = query?.waitMillis ?? 0;
-    const waitEndMillis = waitMillis > 0 ? getTimeMillis() + waitMillis : 0;
-    const deadlineMillis = call.deadlineMillis + Math.max(0, waitMillis);
     const exchange: Exchange = {
       request,
       byteCount,
       deadlineMillis,
       onResponse,
-      findRefusal: () => call.position?.findRefusal(),
-      getCallOrder: (nowMillis, history) => call.position?.getCallOrder(nowMillis, history),
+      confirmSend: pipelinedCall && (() => pipelinedCall.state === "PIPELINED"),
+      findRefusal: () => position?.findRefusal(),
+      getCallOrder: (nowMillis, history) => position?.getCallOrder(nowMillis, history),
     };
-    const send = () => {
-      const timeoutMillis = Math.max(1, Math.ceil(deadlineMillis - getTimeMillis()));
-      if (timeoutMillis < MAX_SENT_TIMEOUT_MILLIS && call.operation.startsWith("enqueue")) {
-        request.timeoutMillis = timeoutMillis;
-      }
-      if (query && waitMillis > 0) query.waitMillis = Math.max(0, Math.ceil(waitEndMillis - getTimeMillis()));
-      this.router.send(exchange);
-    };
-    const queue = (request.enqueueTask ?? request.enqueueTasks?.tasks.at(0))?.queue;
-    const retryingCall = { deadlineMillis, queue, hasYielded: false, sendRequest: send };
-    this.sendOrYield(retryingCall);
+    send();
   }
 
-  private scheduleRetry(call: RetryingCall, problem: Problem, delayMillis: number): void {
-    const { queue, deadlineMillis } = call;
-    if (queue === undefined || problem.code !== "OVERLOADED") {
-      schedule(delayMillis, () => this.sendOrYield(call));
-      return;
-    }
-    const backoff = { deadlineMillis, call };
-    const backoffs = this.backoffsByQueue.get(queue) ?? [];
-    this.backoffsByQueue.set(queue, backoffs);
-    insertByDeadline(backoffs, backoff);
-    schedule(delayMillis, () => {
-      backoffs.splice(backoffs.lastIndexOf(backoff, countDueElements(backoffs, backoff.deadlineMillis)), 1);
-      if (backoffs.length === 0) this.backoffsByQueue.delete(queue);
-      this.sendOrYield(backoff.call);
-    });
+  private findWindow(task: EnqueueTaskRequest): EnqueueWindow | undefined {
+    if (this.windowsByDestination.size === 0) return undefined;
+    return this.windowsByDestination.get(formatDestination(task, this.router.findPartition(task)));
   }
 
-  private sendOrYield(call: RetryingCall): void {
-    const backoffs = call.queue === undefined || call.hasYielded ? undefined : this.backoffsByQueue.get(call.queue);
-    let sentCall = call;
-    if (backoffs && call.deadlineMillis - backoffs[0].deadlineMillis >= MIN_YIELD_AGE_MILLIS) {
-      const [oldest] = backoffs.splice(0, 1);
-      sentCall = oldest.call;
-      insertByDeadline(backoffs, Object.assign(oldest, { call, deadlineMillis: call.deadlineMillis }));
-      call.hasYielded = true;
-    }
-    sentCall.hasYielded = false;
-    sentCall.sendRequest();
+  private openWindow(task: EnqueueTaskRequest, refusal: Problem): EnqueueWindow {
+    const partition = this.router.findPartition(task);
+    const destination = formatDestination(task, partition);
+    const window = new EnqueueWindow(refusal, partition !== undefined, () =>
+      this.windowsByDestination.delete(destination),
+    );
+    this.windowsByDestination.set(destination, window);
+    return window;
   }
+}
+
+/** Without a hint, all partitions of a queue are one destination. */
+function formatDestination({ queue }: EnqueueTaskRequest, partition: number | undefined): string {
+  return `${partition ?? ""} ${queue}`;
 }
 
 function findProblem({ operation, request }: Call, response: Response): Problem | undefined {

@@ -1,29 +1,30 @@
+// The calls, positions and orders of KeySequencer, which refer to each other.
+import assert from "node:assert";
+import type { ReportedHistory } from "./broker-stream.js";
 import type { FenceqError } from "./errors.js";
-import type { CallOrder, EnqueueTaskRequest, EnqueueTaskResponse, Problem, Response } from "./protocol.js";
+import type { CallOrder, EnqueueTaskRequest, EnqueueTaskResponse, Problem } from "./protocol.js";
 import { getTimeMillis } from "./time.js";
 
 /** No restore or recovery is faster, so a younger enqueue needs no CallOrder. */
 const MIN_SENT_AGE_MILLIS = 100;
 
-/** The latest `ServerFrame.historyId` of a stream, and the time of its arrival. */
-export interface ReportedHistory {
-  readonly id: string;
-  readonly reportedMillis: number;
-}
-
 /** One call that enqueues a task. */
 export class PendingEnqueue {
-  state: "WAITING" | "SENT" | "FINISHED" = "WAITING";
-  /** Equal for all calls with one queue, ordering key and task key. */
-  readonly taskId: string;
+  /**
+   * A PIPELINED call has one try in flight, which names an unconfirmed predecessor. No unconfirmed task precedes the
+   * request of a SENT call, which is retried until its deadline.
+   */
+  state: "WAITING" | "PIPELINED" | "SENT" | "FINISHED" = "WAITING";
+  /** The lookup of the call's own task, which may show that the call is a duplicate. */
+  lookup: "NOT_STARTED" | "PENDING" | "ENDED" = "NOT_STARTED";
   /** The index among all keyed enqueues of the client, in call order. */
   callIndex = 0;
+  /** The `callId` of the request in flight. Absent if no other unconfirmed task precedes this one. */
+  callId?: string;
   hasDeadlineTimer = false;
-  isLookupStarted = false;
-  /** The result of looking the task up, because it precedes an earlier position in its `atomicBatch`. */
-  lookupResponse?: Response;
   /** The tasks, this one included, that are sent together or not at all. They share this list. */
   atomicBatch?: PendingEnqueue[];
+  private assignedPosition?: TaskPosition;
 
   constructor(
     readonly task: EnqueueTaskRequest,
@@ -31,28 +32,40 @@ export class PendingEnqueue {
     readonly deadlineMillis: number,
     readonly succeed: (response: EnqueueTaskResponse) => void,
     readonly fail: (error: FenceqError) => void,
-  ) {
-    const { queue, orderingKey = "", taskKey } = task;
-    this.taskId = `${queue.length},${orderingKey.length},${queue}${orderingKey}${taskKey}`;
+  ) {}
+
+  /** The task has an ordering key. */
+  get position(): TaskPosition {
+    assert(this.assignedPosition, "a pending call has no position");
+    return this.assignedPosition;
+  }
+
+  set position(position: TaskPosition) {
+    this.assignedPosition = position;
   }
 
   hasSamePayload(other: PendingEnqueue): boolean {
     const [payload, otherPayload] = [this.task.payload, other.task.payload];
     return payload !== undefined && otherPayload !== undefined && Buffer.compare(payload, otherPayload) === 0;
   }
+
+  /** A duplicate commits nothing, so the other tasks stay atomic without it. */
+  leaveAtomicBatch(): void {
+    this.atomicBatch?.splice(this.atomicBatch.indexOf(this), 1);
+  }
 }
 
-/** A task's position in the order of its key, shared by all calls for that task. See KeySequencer. */
+/** A task's position in the order of its key, shared by all calls for that task. See PositionTable. */
 export class TaskPosition {
-  readonly taskId: string;
   readonly queue: string;
-  readonly orderingKey: string;
   readonly taskKey: string;
   /** The calls without a result, in call order. */
-  calls: PendingEnqueue[] = [];
+  readonly calls: PendingEnqueue[] = [];
+  previous?: TaskPosition;
+  next?: TaskPosition;
   /** The `callIndex` by which the positions of a key are sorted. */
   firstCallIndex: number;
-  firstCallMillis = getTimeMillis();
+  readonly firstCallMillis = getTimeMillis();
   /** The history ID that a stream had at `firstCallMillis`, if the task has been sent on such a stream. */
   historyId?: string;
   isSent = false;
@@ -60,6 +73,9 @@ export class TaskPosition {
   mayBeApplied = false;
   /** Its result must be known before any later task is sent. */
   mustBeSentAlone = false;
+  /** The task was committed after an earlier call had failed, so this is probably that call's repeat. */
+  isResolved = false;
+  hasFailedCall = false;
   /** Whether a call has failed for another reason than an earlier task's failure. */
   hasOwnFailure = false;
   /** The queue of the task whose failure made this one fail. Resuming that queue removes this position too. */
@@ -72,17 +88,33 @@ export class TaskPosition {
   /** The order of the key is no longer known, so committing this task must not end the suspension. */
   requiresResume = false;
 
-  constructor({ taskId, task, callIndex }: PendingEnqueue) {
-    this.taskId = taskId;
+  /** `identity` is equal for all calls with one queue, ordering key and task key. */
+  constructor(
+    readonly identity: string,
+    readonly order: KeyOrder,
+    { task, callIndex }: PendingEnqueue,
+  ) {
     this.queue = this.causeQueue = task.queue;
-    this.orderingKey = task.orderingKey ?? "";
     this.taskKey = task.taskKey;
     this.firstCallIndex = callIndex;
+  }
+
+  /** Returns whether every call has failed, so that the position suspends the later ones. */
+  isFailed(): boolean {
+    return this.calls.length === 0 && !this.isRemoved;
   }
 
   /** Returns whether the position has outlasted the call that fixed it. */
   hasEndedFirstCall(): boolean {
     return this.calls.at(0)?.callIndex !== this.firstCallIndex;
+  }
+
+  /** Makes `call` wait again, because its request has failed. */
+  returnCall(call: PendingEnqueue, mayTryBeApplied: boolean): void {
+    call.state = "WAITING";
+    this.isSent = false;
+    this.mayBeApplied ||= mayTryBeApplied;
+    this.order.pipelineEnd = undefined;
   }
 
   /** Returns why a request that begins with this task must no longer be sent. */
@@ -94,7 +126,7 @@ export class TaskPosition {
   describeSuspension(): string {
     const cause = `the enqueue of taskKey '${this.taskKey}' to queue '${this.queue}' failed`;
     const remedy = `${this.requiresResume ? "" : "enqueue that task again or "}call resumeOrderingKey`;
-    return `orderingKey '${this.orderingKey}' is suspended because ${cause}; ${remedy}`;
+    return `orderingKey '${this.order.orderingKey}' is suspended because ${cause}; ${remedy}`;
   }
 
   /** `history` is that of the stream on which the task is about to be sent. */
@@ -104,9 +136,46 @@ export class TaskPosition {
     const isOtherHistory = this.historyId !== undefined && this.historyId !== history?.id;
     return ageMillis < MIN_SENT_AGE_MILLIS && !isOtherHistory ? undefined : { ageMillis, historyId: this.historyId };
   }
+}
 
-  /** Returns whether every call has failed, so that the position suspends the later ones. */
-  isMarker(): boolean {
-    return this.calls.length === 0 && !this.isRemoved;
+/** The positions of one ordering key, in all its groups, sorted by `firstCallIndex`. */
+export class KeyOrder {
+  /**
+   * The call behind which the next one may be pipelined. Invariant: if present, it is the key's latest call, and all
+   * positions are of one group and in flight.
+   */
+  pipelineEnd?: PendingEnqueue;
+  last?: TaskPosition;
+  positionCount = 0;
+  private first?: TaskPosition;
+
+  constructor(readonly orderingKey: string) {}
+
+  listPositions(): TaskPosition[] {
+    const positions = [];
+    for (let position = this.first; position; position = position.next) positions.push(position);
+    return positions;
+  }
+
+  insertPosition(position: TaskPosition): void {
+    let previous = this.last;
+    while (previous && previous.firstCallIndex > position.firstCallIndex) previous = previous.previous;
+    const next = previous ? previous.next : this.first;
+    this.linkPositions(previous, position);
+    this.linkPositions(position, next);
+    this.positionCount++;
+  }
+
+  removePosition(position: TaskPosition): void {
+    this.linkPositions(position.previous, position.next);
+    position.previous = position.next = undefined;
+    this.positionCount--;
+  }
+
+  private linkPositions(previous: TaskPosition | undefined, next: TaskPosition | undefined): void {
+    if (previous) previous.next = next;
+    else this.first = next;
+    if (next) next.previous = previous;
+    else this.last = previous;
   }
 }

@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import { types } from "node:util";
 import { createArgumentProblem } from "./errors.js";
-import type { EnqueueTaskRequest, NextStep, Problem } from "./protocol.js";
+import type { EnqueueTaskRequest, NextStep, Predecessor, Problem } from "./protocol.js";
 import { filterTraceContext, type TraceContext } from "./trace-context.js";
 
 export interface TaskRequest {
@@ -20,6 +20,11 @@ export interface TaskRequest {
   runAt?: Date;
   /** Instead of a delay: the task joins its ordering key's order, and gets its task ID, only at this time. */
   scheduleAt?: Date;
+  /**
+   * The enqueue is retried until this task, which has the same ordering group and ordering key, is committed. Only a task
+   * that another client enqueues needs this. `queue` defaults to the task's own.
+   */
+  after?: { taskKey: string; queue?: string };
   traceContext?: TraceContext;
 }
 
@@ -34,6 +39,7 @@ const TASK_FIELDS: readonly (keyof TaskRequest)[] = [
   ...STEP_FIELDS,
   "runAt",
   "scheduleAt",
+  "after",
 ];
 const API_FIELD_PATTERN = new RegExp(`^(${TASK_FIELDS.join("|")}|deduplication|useSharedDelay)$`, "i");
 
@@ -97,11 +103,20 @@ export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
       byteCount += measureText("fairnessKey", fairnessKey);
       task.fairnessKey = fairnessKey;
     }
+    if (request.after !== undefined) {
+      task.after = { taskKey: request.after.taskKey, queue: request.after.queue ?? "", callId: "0" };
+      byteCount += measurePredecessor(task.after);
+    }
     return { task, byteCount };
   } catch (error) {
     task.payload = undefined;
     return { task, byteCount: 0, refusal: createArgumentProblem(error) };
   }
+}
+
+/** Returns an upper bound on the encoded size of a task's `after` and `callId`. */
+export function measurePredecessor({ taskKey, queue }: Predecessor): number {
+  return FIELD_OVERHEAD_BYTES + measureText("after.taskKey", taskKey) + measureText("after.queue", queue);
 }
 
 /** Returns GetTaskRequest.contentDigest, or undefined for a task that `prepareTask` has refused. */

@@ -23,6 +23,8 @@ class RandomHistory {
   calls = [];
   unansweredRequests = [];
   committedTasks = new Set();
+  callIdsByTask = new Map();
+  pipelinedCommitCount = 0;
   /** The model: the tasks that hold a position, in its order. */
   positions = new Set();
   drawCount = 0;
@@ -115,8 +117,8 @@ class RandomHistory {
   async resumeKey(queue) {
     const resumesAll = this.drawInteger(2) === 0;
     const resumedQueues = this.queues.filter((other) => resumesAll || getGroup(other) === getGroup(queue));
-    if (resumesAll) this.producer.sequencer.resumeAllKeys();
-    else for (const resumedQueue of resumedQueues) this.producer.sequencer.resumeKey(resumedQueue, "k");
+    if (resumesAll) this.producer.sequencer.suspensions.resumeAllKeys();
+    else for (const resumedQueue of resumedQueues) this.producer.sequencer.suspensions.resumeKey(resumedQueue, "k");
     await Promise.resolve();
     for (const task of this.positions) {
       const isPending = this.calls.some((call) => call.task === task && !call.outcome);
@@ -124,14 +126,20 @@ class RandomHistory {
     }
   }
 
-  /** Any request may commit, so its uncommitted tasks must be the first of their group. */
+  /** Any request without a predecessor may commit, so its uncommitted tasks must be the first of their group. */
   async receiveRequests(durationMillis = 0) {
     await this.brokers.advanceTime(durationMillis);
     for (const stream of this.brokers.streams) {
       for (const request of stream.requests.splice(0)) {
-        this.unansweredRequests.push({ stream, request });
         const tasks = [...new Set(listTasks(request))].filter((task) => !this.committedTasks.has(task));
-        if (tasks.length > 0) assert.deepEqual(tasks, this.listPositions(tasks[0], tasks.length));
+        const positions = tasks.length > 0 ? this.listPositions(tasks[0], Infinity) : [];
+        const taskIndex = positions.indexOf(tasks[0]);
+        this.unansweredRequests.push({
+          stream,
+          request,
+          earlierTasks: taskIndex < 0 ? positions : positions.slice(0, taskIndex),
+        });
+        if (!request.enqueueTask?.after) assert.deepEqual(tasks, positions.slice(0, tasks.length));
       }
     }
   }
@@ -166,9 +174,30 @@ class RandomHistory {
   }
 
   executeRequest(index) {
-    const [{ stream, request }] = this.unansweredRequests.splice(index, 1);
-    this.commitTasks(listTasks(request));
+    const [{ stream, request, earlierTasks }] = this.unansweredRequests.splice(index, 1);
+    if (request.enqueueTask?.after && !this.checkPredecessor(request.enqueueTask, earlierTasks)) {
+      const problem = { code: "PREDECESSOR_MISSING", retryable: true, detail: "scripted" };
+      if (!stream.isClosed) stream.respond(request, { problem });
+      return;
+    }
+    for (const task of request.enqueueTasks?.tasks ?? (request.enqueueTask ? [request.enqueueTask] : [])) {
+      if (!this.committedTasks.has(formatTask(task))) this.callIdsByTask.set(formatTask(task), task.callId);
+      this.commitTasks([formatTask(task)]);
+    }
     if (!stream.isClosed) stream.respond(request, this.createResult(request));
+  }
+
+  /** Returns the owner's decision. If it lets a request pass, all tasks before it must be committed. */
+  checkPredecessor({ queue, after }, earlierTasks) {
+    const predecessor = formatTask({ queue: after.queue || queue, taskKey: after.taskKey });
+    if (!this.committedTasks.has(predecessor)) return false;
+    if (after.callId !== "0" && after.callId !== this.callIdsByTask.get(predecessor)) return false;
+    assert.deepEqual(
+      earlierTasks.filter((task) => !this.committedTasks.has(task)),
+      [],
+    );
+    this.pipelinedCommitCount++;
+    return true;
   }
 
   createResult({ getQueue, getTask, enqueueTasks }) {
@@ -202,9 +231,13 @@ class RandomHistory {
 test("tasks are sent in the order of their first calls", async (context) => {
   const clock = createManualClock(context);
   context.mock.method(Math, "random", () => 0.5);
+  let pipelinedCommitCount = 0;
   for (let seed = 0; seed < 500; seed++) {
-    await new RandomHistory(clock, seed).runSteps().catch((cause) => {
+    const history = new RandomHistory(clock, seed);
+    await history.runSteps().catch((cause) => {
       throw new Error(`seed=${seed}: ${cause.message}`, { cause });
     });
+    pipelinedCommitCount += history.pipelinedCommitCount;
   }
+  assert.ok(pipelinedCommitCount > 50, `pipelinedCommitCount=${pipelinedCommitCount}`);
 });

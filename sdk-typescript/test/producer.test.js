@@ -49,6 +49,8 @@ const INVALID_FIELDS = [
   { delayMillis: NaN },
   { runAt: "tomorrow" },
   { scheduleAt: 1 },
+  { after: "charge" },
+  { after: null },
   { headers: { retries: 3 } },
   { headers: new Map([[1, "EUR"]]) },
   { headers: new Headers({ currency: "EUR" }) },
@@ -97,7 +99,7 @@ test("headers can be a Map, as in a received task", async (context) => {
   assert.deepEqual(request.enqueueTask.headers, headers);
 });
 
-test("the repeat of a task that a lookup has found is sent, ahead of a later task that has failed", async (context) => {
+test("the repeat of a task that a lookup has found is confirmed, although a later task has failed", async (context) => {
   const { producer, takeRequest, respond } = createScriptedProducer(context);
   const refusal = { problem: createProblem("PERMISSION_DENIED", "") };
   for (const [taskKey, results] of Object.entries({ charge: [refusal], refund: [{ getTask: {} }, refusal] })) {
@@ -107,10 +109,10 @@ test("the repeat of a task that a lookup has found is sent, ahead of a later tas
   }
   const repeat = producer.enqueueTask("q", createTask("charge"));
   assert.equal(await Promise.race([repeat, waitForIteration("pending")]), "pending");
-  respond(await takeRequest(), refusal);
+  for (let index = 0; index < 2; index++) respond(await takeRequest(), refusal);
   await assert.rejects(repeat, { isOutcomeUnknown: true });
   const secondRepeat = producer.enqueueTask("q", createTask("charge"));
-  respond(await takeRequest(), { enqueueTask: { taskId: "9" } });
+  respond(await takeRequest(), { getTask: { taskId: "9" } });
   assert.equal((await secondRepeat).taskId, "9");
 });
 
@@ -123,12 +125,41 @@ test("a suspended key refuses the replay in a restored cluster until it is resum
   await restoreCluster();
   await Promise.all(replayTasks().map((result) => assert.rejects(result, OrderingKeySuspendedError)));
 
-  producer.sequencer.resumeAllKeys();
+  producer.sequencer.suspensions.resumeAllKeys();
   const results = replayTasks();
-  const request = await takeRequest();
-  respond(request, { enqueueTasks: { results: [{ task: {} }, { task: {} }] } });
+  const requests = [await takeRequest(), await takeRequest()];
+  for (const request of requests) respond(request, { enqueueTask: {} });
   await Promise.all(results);
-  assert.equal(request.enqueueTasks.tasks.map((task) => task.taskKey).join(), "charge,refund");
+  assert.deepEqual(
+    requests.map(({ enqueueTask }) => [enqueueTask.taskKey, enqueueTask.after?.taskKey]),
+    [
+      ["charge", undefined],
+      ["refund", "charge"],
+    ],
+  );
+});
+
+test("pipelined tasks name the digest of a first predecessor, and the call ID of a later one", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context);
+  const fields = { orderingKey: "account-7", payload: "12.50 EUR" };
+  const results = ["charge", "fee", "refund"].map((taskKey) => producer.enqueueTask("q", createTask(taskKey, fields)));
+  const requests = [await takeRequest(), await takeRequest(), await takeRequest()];
+  for (const request of requests) respond(request, { enqueueTask: {} });
+  await Promise.all(results);
+  const [, fee, refund] = requests.map((request) => request.enqueueTask);
+  assert.deepEqual(fee.after, { taskKey: "charge", queue: "", contentDigest: "14423620680467870928", callId: "0" });
+  assert.notEqual(fee.callId, "0");
+  assert.deepEqual(refund.after, { taskKey: "fee", queue: "", contentDigest: undefined, callId: fee.callId });
+});
+
+test("an enqueue is retried until the application's predecessor is committed", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context);
+  const result = producer.enqueueTask("q", createTask("refund", { after: { queue: "charges", taskKey: "charge" } }));
+  respond(await takeRequest(), { problem: { code: "PREDECESSOR_MISSING", retryable: true } });
+  const retry = await takeRequest();
+  respond(retry, { enqueueTask: {} });
+  await result;
+  assert.deepEqual(retry.enqueueTask.after, { queue: "charges", taskKey: "charge", callId: "0" });
 });
 
 test("a retry sends the payload as it was at the call", async (context) => {
@@ -160,7 +191,9 @@ test("waiting tasks of a key share a request, and get their own results if it is
   const { producer, takeRequest, respond } = createScriptedProducer(context);
   const results = Promise.allSettled(["a", "b", "c", "d"].map((key) => producer.enqueueTask("q", createTask(key))));
   const conflict = { problem: createProblem("TASK_KEY_CONFLICT", "") };
-  respond(await takeRequest(), { enqueueTask: {} });
+  const first = await takeRequest();
+  for (let index = 0; index < 3; index++) respond(await takeRequest(), { problem: createProblem("UNAVAILABLE", "") });
+  respond(first, { enqueueTask: {} });
   const batch = await takeRequest();
   respond(batch, { enqueueTasks: { results: [conflict, conflict, conflict] } });
   respond(await takeRequest(), { enqueueTask: {} });
@@ -180,17 +213,17 @@ test("a call beyond maxPendingCalls fails at once", async (context) => {
   await Promise.all([first, second]);
 });
 
-test("the repeat of a refused duplicate is sent ahead of its refused successor", async (context) => {
+test("the repeat of a refused duplicate is confirmed ahead of its refused successor", async (context) => {
   const { producer, takeRequest, respond } = createScriptedProducer(context, { maxPendingCalls: 1 });
   const enqueueTask = (taskKey) => producer.enqueueTask("payments", createTask(taskKey));
   const results = Promise.allSettled(["charge", "charge", "refund"].map(enqueueTask));
   respond(await takeRequest(), { enqueueTask: {} });
   await results;
-  for (const taskKey of ["charge", "refund"]) {
+  for (const [taskKey, operation] of Object.entries({ charge: "getTask", refund: "enqueueTask" })) {
     const result = enqueueTask(taskKey);
     const request = await takeRequest();
-    assert.equal(request.enqueueTask?.taskKey, taskKey);
-    respond(request, { enqueueTask: {} });
+    assert.equal(request[operation]?.taskKey, taskKey);
+    respond(request, { [operation]: {} });
     await result;
   }
 });

@@ -30,6 +30,19 @@ function createBatchProducer(context) {
   return { brokers, enqueueBatch };
 }
 
+/** Answers lookups of tasks until none is left, and returns the other requests. */
+async function answerLookups(brokers, committedTaskKeys) {
+  const otherRequests = [];
+  for (let stream = await brokers.advanceTime(); stream.requests.length > 0; await brokers.advanceTime()) {
+    for (const request of stream.requests.splice(0)) {
+      if (!request.getTask) otherRequests.push(request);
+      else if (committedTaskKeys.includes(request.getTask.taskKey)) stream.respond(request, { getTask: {} });
+      else stream.respond(request, { problem: createProblem("TASK_NOT_FOUND", "scripted") });
+    }
+  }
+  return otherRequests;
+}
+
 async function startWorker(context) {
   const brokers = new ScriptedBrokers(createManualClock(context));
   const listener = { onConnected() {}, onTerminated: context.mock.fn() };
@@ -88,6 +101,41 @@ test("requests wait while the link is not writable, and the oldest is then sent 
   stream.listener.onWritable();
   await brokers.advanceTime();
   assert.equal(stream.requests.map((request) => request.enqueueTask.taskKey).join(), "old,new");
+});
+
+test("few enqueues of a queue are sent while its broker refuses them, and all afterwards", async (context) => {
+  const { brokers, enqueueTask } = createProducer(context);
+  const results = [enqueueTask("first")];
+  const stream = await brokers.advanceTime();
+  stream.respond(stream.requests.pop(), { problem: createProblem("OVERLOADED", "") });
+  for (let index = 0; index < 1_000; index++) results.push(enqueueTask(`task${index}`));
+  await brokers.advanceTime();
+  // These are the first task keys that brokers sample.
+  assert.deepEqual(
+    stream.requests.slice(0, 4).map((request) => request.enqueueTask.taskKey),
+    ["task0", "task806", "task906"],
+  );
+  assert.ok(stream.requests.length < 100, `${stream.requests.length} requests`);
+
+  let acceptedCount = 0;
+  for (let step = 0; step < 100; step++) {
+    acceptedCount += stream.requests.length;
+    for (const request of stream.requests.splice(0)) stream.respond(request, { enqueueTask: {} });
+    await brokers.advanceTime(50);
+  }
+  assert.equal(acceptedCount, results.length);
+  await Promise.all(results);
+});
+
+test("an enqueue that waits for an overloaded broker until its timeout reports that broker's refusal", async (context) => {
+  const { brokers, enqueueBatch } = createBatchProducer(context);
+  const result = enqueueBatch("charge");
+  for (let step = 0; step < 30; step++) {
+    const stream = await brokers.advanceTime(10);
+    for (const request of stream.requests.splice(0))
+      stream.respond(request, { problem: createProblem("OVERLOADED", "scripted") });
+  }
+  assert.equal((await result)[0].reason.message, "OVERLOADED: scripted");
 });
 
 test("the oldest enqueues are confirmed before their timeout after an outage", async (context) => {
@@ -203,19 +251,13 @@ for (const isCommitted of [true, false]) {
     const stream = await brokers.advanceTime(1_000);
 
     const results = enqueueBatch("charge", "fee");
-    await brokers.advanceTime();
-    assert.equal(stream.requests.at(-1).getTask?.taskKey, "charge");
-    stream.respond(
-      stream.requests.at(-1),
-      isCommitted ? { getTask: {} } : { problem: createProblem("TASK_NOT_FOUND", "scripted") },
+    stream.requests.length = 0;
+    const requests = await answerLookups(brokers, isCommitted ? ["charge"] : []);
+    assert.deepEqual(
+      requests.map((request) => request.enqueueTask.taskKey),
+      isCommitted ? ["fee"] : [],
     );
-    await brokers.advanceTime();
-    const request = stream.requests.at(-1);
-    assert.equal(
-      request.enqueueTasks?.tasks.map((task) => task.taskKey).join(),
-      isCommitted ? "charge,fee" : undefined,
-    );
-    if (isCommitted) stream.respond(request, { enqueueTasks: { results: [{ task: {} }, { task: {} }] } });
+    for (const request of requests) stream.respond(request, { enqueueTask: {} });
     for (const { reason } of await results)
       assert.equal(reason?.name, isCommitted ? undefined : "OrderingKeySuspendedError");
   });
@@ -248,20 +290,20 @@ test("failed batches that share a task can be repeated in their original order",
   await brokers.advanceTime();
   stream.respond(stream.requests.at(-1), { enqueueTask: {} });
   await brokers.advanceTime();
-  void enqueueBatch("charge", "refund");
-  await brokers.advanceTime();
-  assert.deepEqual(
-    stream.requests.at(-1).enqueueTasks?.tasks.map((task) => task.taskKey),
-    ["charge", "refund"],
-  );
+  stream.requests.length = 0;
+  const results = enqueueBatch("charge", "refund");
+  const [request] = await answerLookups(brokers, ["charge"]);
+  assert.equal(request.enqueueTask.taskKey, "refund");
+  stream.respond(request, { enqueueTask: {} });
+  for (const { status } of await results) assert.equal(status, "fulfilled");
 
-  // A reuse of the task key is a new call, which does not pass a later failure.
-  stream.respond(stream.requests.at(-1), { enqueueTasks: { results: [{ task: {} }, { task: {} }] } });
+  // A reuse of the expired task key is a new call, which does not pass a later failure.
   void enqueueBatch("fee");
   await brokers.advanceTime(1_000);
-  void enqueueBatch("charge");
-  await brokers.advanceTime();
-  assert.equal(stream.requests.at(-1).getTask?.taskKey, "fee");
+  stream.requests.length = 0;
+  const reuse = enqueueBatch("charge");
+  assert.deepEqual(await answerLookups(brokers, []), []);
+  assert.equal((await reuse)[0].reason.name, "OrderingKeySuspendedError");
 });
 
 test("a shutdown awaits the notices of a slow takeover", async (context) => {
@@ -348,7 +390,7 @@ test("a key whose repeat precedes a data loss requires a resume", async (context
 
   assert.match(await result, /failed; call resumeOrderingKey/);
   assert.match(await enqueueTask("refund"), /failed; call resumeOrderingKey/);
-  producer.sequencer.resumeAllKeys();
+  producer.sequencer.suspensions.resumeAllKeys();
   void enqueueTask("refund");
   await brokers.advanceTime();
   assert.equal(stream.requests[2].callOrder, undefined);

@@ -1,5 +1,7 @@
 package io.fenceq.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ final class KeyOrder {
     private @Nullable TaskPosition last;
     private int positionCount;
 
+    /** Null until the key has a second call, which most never have. */
+    private @Nullable Map<TaskIdentity, TaskPosition> positionsByTask;
+
     KeyOrder(String orderingKey) {
         this.orderingKey = orderingKey;
     }
@@ -30,6 +35,16 @@ final class KeyOrder {
     @Nullable
     TaskPosition getLast() {
         return last;
+    }
+
+    @Nullable
+    TaskPosition findPosition(TaskIdentity identity) {
+        if (first == null) return null;
+        if (positionsByTask == null) {
+            positionsByTask = new HashMap<>(4);
+            positionsByTask.put(first.identity, first);
+        }
+        return positionsByTask.get(identity);
     }
 
     List<TaskPosition> listPositions() {
@@ -45,6 +60,7 @@ final class KeyOrder {
         linkPositions(previous, position);
         linkPositions(position, next);
         positionCount++;
+        if (positionsByTask != null) positionsByTask.put(position.identity, position);
     }
 
     void removePosition(TaskPosition position) {
@@ -52,6 +68,7 @@ final class KeyOrder {
         position.previous = null;
         position.next = null;
         positionCount--;
+        if (positionsByTask != null) positionsByTask.remove(position.identity);
     }
 
     private void linkPositions(@Nullable TaskPosition previous, @Nullable TaskPosition next) {

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * meet in one key. See journal/predecessor-check.md.
  */
 final class KeySequencer {
-    /** One refusal wastes all later tries of its key. */
-    static final int MAX_PIPELINED_TASKS = 1_000;
+    /** A busier key costs less CPU in batches, and one refusal wastes all later tries. */
+    static final int MAX_PIPELINED_TASKS = 100;
 
     final OrderingGroups groups;
     final KeySuspensions suspensions;

@@ -25,7 +25,6 @@ final class PositionTable {
     private final EnqueueResults results;
     private final ContentDigest contentDigest = new ContentDigest();
     private final Map<String, KeyOrder> ordersByKey = new HashMap<>();
-    private final Map<TaskIdentity, TaskPosition> positionsByTask = new HashMap<>();
 
     /** The tasks that are committed although a call for them has failed, the oldest first. That call may still be repeated. */
     private final Set<TaskIdentity> resolvedTasks = new LinkedHashSet<>();
@@ -75,13 +74,12 @@ final class PositionTable {
     void addCall(PendingEnqueue call, KeyOrder order, long nowMillis) {
         call.callIndex = ++lastCallIndex;
         var identity = TaskIdentity.of(call.task);
-        TaskPosition position = positionsByTask.get(identity);
+        TaskPosition position = order.findPosition(identity);
         if (position == null) {
             position = new TaskPosition(identity, order, call.callIndex, nowMillis);
             position.isResolved = !resolvedTasks.isEmpty() && resolvedTasks.contains(identity);
             position.mayBeApplied = position.isResolved;
             order.insertPosition(position);
-            positionsByTask.put(identity, position);
         } else if (position.isFailed()) {
             failedPositionCount--;
         } else if (!call.hasSamePayload(position.calls.element())) {
@@ -176,7 +174,6 @@ final class PositionTable {
 
     private void removePosition(TaskPosition position) {
         position.isRemoved = true;
-        positionsByTask.remove(position.identity);
         position.order.removePosition(position);
         if (position.order.countPositions() == 0) ordersByKey.remove(position.order.orderingKey);
     }

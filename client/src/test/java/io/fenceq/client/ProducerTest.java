@@ -174,7 +174,7 @@ class ProducerTest {
         assertEquals(KeySequencer.MAX_PIPELINED_TASKS, requests.size());
 
         requests.forEach(getStream()::accept);
-        takeEnqueue("task-1000", "task-1001");
+        takeEnqueue("task-100", "task-101");
     }
 
     @Test

@@ -1,4 +1,4 @@
-# Holding refused enqueues in the Java SDK
+# Holding refused enqueues in the SDKs
 
 ## Problem
 
@@ -15,4 +15,8 @@ With the windows, the same starts caught up or leveled off at 240,000 to 370,000
 ## Not solved
 
 - At 390,000 to 440,000 offered tasks/s, 247,000 to 342,000 completed.
-- The TypeScript SDK has no such window.
+
+## TypeScript
+
+The TypeScript SDK has the same windows. They replaced a scheme in which a new enqueue gave its turn to the oldest refused one, which kept one timer and one
+encoding per try. Its gain there is tested in simulated time only, and was not measured on real processes.

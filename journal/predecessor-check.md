@@ -26,3 +26,36 @@ The owner does not wait for a missing predecessor. A stream delivers a key's req
 a waiting request would hold admission capacity exactly under overload.
 
 A finished task's row has no ordering key. Without a digest, a finished task of another key in the same partition therefore counts.
+
+## The SDKs
+
+A pipelined task gets one try. After any problem it waits until it is the first of its key, as every task did before, so the check can
+only add concurrency. The first task of a key has no call ID, so a plain task is encoded as before; its successor names its digest.
+
+The wrong guess was that the check would replace the lookups of failed tasks. A call behind 10,000 failed tasks must prove all of them,
+and it names one. Sending it would also turn a definite rejection into an unknown outcome. So the lookups stay. What went is the logic that moved
+a repeat ahead of later failures by call indexes, and the search for the overtaking tasks of a batch. One rule replaces both: a call that is likely
+to be a duplicate looks its own task up. The sequencers did not get shorter, because pipelining added as much as that removed.
+
+One key, Java SDK, 200-byte payloads, one broker and three store nodes on a machine with a load average of 22 to 39. Three alternating
+runs of 3 s each, with a limit of 1,000 pipelined tasks:
+
+| Calls in flight | Before, tasks/s | After, tasks/s |
+|---|---|---|
+| 8 | 565; 1,914; 1,486 | 3,356; 3,019; 2,018 |
+| 64 | 5,028; 12,935; 10,693 | 17,910; 13,899; 14,157 |
+| 512 | 33,649; 63,905; 56,764 | 63,535; 46,269; 59,997 |
+| 5,000 | 68,514; 86,371; 85,720 | 76,869; 64,249; 65,133 |
+
+Waiting tasks already shared a request, so the gain is at most the factor of 2 by which the latency falls. From 512 calls on there was none, and single requests took twice the
+allocation of batches. The limit is therefore 100 pipelined tasks, beyond which a key uses batches as before.
+
+The SDK's CPU per enqueue, on one thread against a stub, in ns, as the best of 8 repetitions in each of three alternating runs:
+
+| Keys | Before | After | Bytes allocated |
+|---|---|---|---|
+| All distinct | 663; 593; 520 | 460; 494; 542 | 1,877 to 1,941 |
+| Zipf over a million | 780; 559; 629 | 703; 539; 601 | 1,922 to 2,094 |
+| One, with 180 calls in flight | 374; 533; 376 | 401; 465; 487 | 1,252 to 1,368 |
+
+The differences are within the noise. A key now gets its map of tasks only with its second call, which spares most tasks two hash operations.

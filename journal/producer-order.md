@@ -43,3 +43,4 @@ caller was told had failed, and needs the payload. So a marker keeps a content d
 Calls that were only rejected must be committed too. After its own retry an application knows that it is replaying; after a lookup it does not, and a later call would overtake them.
 Removing each marker as soon as its task is found would break a replay of all failed calls, whose first call would then queue behind the second's marker.
 The simulation found the same fault after the suspension had ended, so the client remembers up to 100,000 such tasks and answers each one's repeat as a duplicate.
+The markers of this entry are now called failed positions, and [the predecessor check](predecessor-check.md) has simplified those repeats.

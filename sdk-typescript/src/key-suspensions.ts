@@ -46,7 +46,7 @@ export class KeySuspensions {
    * covers a recovery, and a client that has never reached the old cluster.
    */
   requireResumeOfSuspendedKeys(): void {
-    this.table.resolvedTasks.clear();
+    this.table.digestsByResolvedTask.clear();
     for (const order of this.table.ordersByKey.values()) {
       order.pipelineEnd = undefined;
       for (const position of order.listPositions()) position.requiresResume ||= position.hasEndedFirstCall();

@@ -18,8 +18,11 @@ const SUSPENSION_OF_ALL_KEYS =
  */
 export class PositionTable {
   readonly ordersByKey = new Map<string, KeyOrder>();
-  /** The tasks that are committed although a call for them has failed, the oldest first. That call may still be repeated. */
-  readonly resolvedTasks = new Set<string>();
+  /**
+   * The content digests of the tasks that are committed although a call for them has failed, the oldest first. That call
+   * may still be repeated.
+   */
+  readonly digestsByResolvedTask = new Map<string, string | undefined>();
   areAllKeysSuspended = false;
   lastCallIndex = 0;
   private readonly positionsByTask = new Map<string, TaskPosition>();
@@ -39,7 +42,9 @@ export class PositionTable {
     let position = this.positionsByTask.get(identity);
     if (!position) {
       position = new TaskPosition(identity, order, call);
-      position.mayBeApplied = position.isResolved = this.resolvedTasks.has(identity);
+      const resolvedDigest = this.digestsByResolvedTask.get(identity);
+      position.isResolved = resolvedDigest !== undefined && resolvedDigest === digestContent(call.task);
+      position.mayBeApplied = position.isResolved;
       order.insertPosition(position);
       this.positionsByTask.set(identity, position);
     } else if (position.isFailed()) {
@@ -65,7 +70,7 @@ export class PositionTable {
     }
     if (position.calls.length === 0) {
       this.removePosition(position);
-      if (position.hasFailedCall) this.addResolvedTask(position);
+      if (position.hasFailedCall) this.addResolvedTask(position, digestContent(call.task));
       return;
     }
     // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.
@@ -93,7 +98,7 @@ export class PositionTable {
   /** A lookup has found the task of `position`. */
   resolveFailedPosition(position: TaskPosition): void {
     this.removeFailedPosition(position);
-    this.addResolvedTask(position);
+    this.addResolvedTask(position, position.contentDigest);
   }
 
   removeFailedPosition(position: TaskPosition): void {
@@ -126,11 +131,11 @@ export class PositionTable {
     if (order.positionCount === 0) this.ordersByKey.delete(order.orderingKey);
   }
 
-  private addResolvedTask({ identity }: TaskPosition): void {
-    this.resolvedTasks.add(identity);
-    if (this.resolvedTasks.size <= MAX_RESOLVED_TASKS) return;
-    const [oldestIdentity] = this.resolvedTasks;
-    this.resolvedTasks.delete(oldestIdentity);
+  private addResolvedTask({ identity }: TaskPosition, digest: string | undefined): void {
+    this.digestsByResolvedTask.set(identity, digest);
+    if (this.digestsByResolvedTask.size <= MAX_RESOLVED_TASKS) return;
+    const [oldestIdentity] = this.digestsByResolvedTask.keys();
+    this.digestsByResolvedTask.delete(oldestIdentity);
   }
 }
 

@@ -1,17 +1,12 @@
 package io.fenceq.client;
 
-import static java.util.function.Predicate.not;
-
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Selects the calls of one ordering key that may be sent next. */
 final class EnqueueBatches {
@@ -59,7 +54,8 @@ final class EnqueueBatches {
     static boolean isSendable(List<PendingEnqueue> batch, List<TaskPosition> positions) {
         if (batch.get(0).atomicBatch == null) return true;
         if (batch.stream().anyMatch(call -> call.state != PendingEnqueue.State.WAITING)) return false;
-        List<TaskPosition> batchPositions = batch.stream().map(PendingEnqueue::getPosition).distinct().toList();
+        List<TaskPosition> batchPositions =
+                batch.stream().map(PendingEnqueue::getPosition).distinct().toList();
         return batchPositions.equals(positions.subList(0, Math.min(positions.size(), batchPositions.size())));
     }
 }

@@ -1,9 +1,9 @@
 package io.fenceq.client;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The positions of one ordering key, in all its groups, sorted by {@link TaskPosition#firstCallIndex}. */

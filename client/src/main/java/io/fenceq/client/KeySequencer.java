@@ -1,6 +1,5 @@
 package io.fenceq.client;
 
-import com.google.common.collect.Iterables;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -62,8 +61,12 @@ final class KeySequencer {
             sendCalls(List.of(call), call.getPosition());
         } else if (mayBeSentNow && predecessor != null && canPipeline(call, predecessor)) {
             pipelineCall(call, predecessor);
-        } else if (!isFirstCall || previous == null || previous.isFailed() || !previous.getQueue().equals(call.getQueue())) {
-            // Otherwise the event that resolves the previous position scans the key. A scan per call would take quadratic time.
+        } else if (!isFirstCall
+                || previous == null
+                || previous.isFailed()
+                || !previous.getQueue().equals(call.getQueue())) {
+            // Otherwise the event that resolves the previous position scans the key. A scan per call would take
+            // quadratic time.
             scheduleScan(order.orderingKey);
         }
     }
@@ -84,7 +87,8 @@ final class KeySequencer {
         call.state = PendingEnqueue.State.PIPELINED;
         position.isSent = true;
         position.order.pipelineEnd = call;
-        Request.Builder request = Request.newBuilder().setEnqueueTask(addCallId(call).setAfter(after));
+        Request.Builder request =
+                Request.newBuilder().setEnqueueTask(addCallId(call).setAfter(after));
         caller.tryPipelinedCall(request, call, (response, mayBeApplied) -> {
             if (call.state != PendingEnqueue.State.PIPELINED) return; // A resume has rejected it.
             if (response.hasProblem()) position.returnCall(call, mayBeApplied);
@@ -102,7 +106,7 @@ final class KeySequencer {
     /** Sends {@code batch}, which no unconfirmed task of its group precedes. */
     private void sendCalls(List<PendingEnqueue> batch, TaskPosition firstPosition) {
         KeyOrder order = firstPosition.order;
-        PendingEnqueue lastCall = Iterables.getLast(batch);
+        PendingEnqueue lastCall = batch.get(batch.size() - 1);
         boolean mayBeFollowed = batch.size() == order.countPositions() && lastCall.getPosition() == order.getLast();
         for (PendingEnqueue call : batch) {
             TaskPosition position = call.getPosition();
@@ -117,7 +121,8 @@ final class KeySequencer {
             request.setEnqueueTask(lastCall.task);
         } else {
             EnqueueTasksRequest.Builder tasks = EnqueueTasksRequest.newBuilder();
-            for (PendingEnqueue call : batch) tasks.addTasks(call == lastCall ? addCallId(call).build() : call.task);
+            for (PendingEnqueue call : batch)
+                tasks.addTasks(call == lastCall ? addCallId(call).build() : call.task);
             request.setEnqueueTasks(tasks);
         }
         PendingEnqueue oldestCall = Collections.min(batch, Comparator.comparingLong(call -> call.deadlineMillis));

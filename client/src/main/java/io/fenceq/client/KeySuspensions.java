@@ -169,7 +169,8 @@ final class KeySuspensions {
             TaskPosition position = call.getPosition();
             sendLookup(position.identity, table.digestContent(call), call.deadlineMillis, (response, mayBeApplied) -> {
                 call.lookup = PendingEnqueue.Lookup.ENDED;
-                boolean isUnchanged = call.state == PendingEnqueue.State.WAITING && !position.isSent && !position.requiresResume;
+                boolean isUnchanged =
+                        call.state == PendingEnqueue.State.WAITING && !position.isSent && !position.requiresResume;
                 if (response.hasGetTask() && isUnchanged) confirmDuplicate(call, response.getGetTask());
             });
         }

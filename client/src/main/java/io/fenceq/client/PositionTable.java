@@ -7,9 +7,8 @@ import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Problem;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,8 @@ final class PositionTable {
     private final ContentDigest contentDigest = new ContentDigest();
     private final Map<String, KeyOrder> ordersByKey = new HashMap<>();
 
-    /** The tasks that are committed although a call for them has failed, the oldest first. That call may still be repeated. */
-    private final Set<TaskIdentity> resolvedTasks = new LinkedHashSet<>();
+    /** The content digests of the tasks that are committed although a call for them has failed, the oldest first. That call may still be repeated. */
+    private final Map<TaskIdentity, Long> digestsByResolvedTask = new LinkedHashMap<>();
 
     private int failedPositionCount;
     private boolean areAllKeysSuspended;
@@ -63,7 +62,7 @@ final class PositionTable {
     }
 
     void forgetResolvedTasks() {
-        resolvedTasks.clear();
+        digestsByResolvedTask.clear();
     }
 
     long digestContent(PendingEnqueue call) {
@@ -77,7 +76,8 @@ final class PositionTable {
         TaskPosition position = order.findPosition(identity);
         if (position == null) {
             position = new TaskPosition(identity, order, call.callIndex, nowMillis);
-            position.isResolved = !resolvedTasks.isEmpty() && resolvedTasks.contains(identity);
+            Long resolvedDigest = digestsByResolvedTask.isEmpty() ? null : digestsByResolvedTask.get(identity);
+            position.isResolved = resolvedDigest != null && resolvedDigest == digestContent(call);
             position.mayBeApplied = position.isResolved;
             order.insertPosition(position);
         } else if (position.isFailed()) {
@@ -99,7 +99,7 @@ final class PositionTable {
         if (!position.calls.isEmpty()) confirmDuplicates(call, response);
         if (position.calls.isEmpty()) {
             removePosition(position);
-            if (position.hasFailedCall) addResolvedTask(position.identity);
+            if (position.hasFailedCall) addResolvedTask(position.identity, digestContent(call));
             return;
         }
         // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.
@@ -163,7 +163,7 @@ final class PositionTable {
     /** A lookup has found the task of {@code position}. */
     void resolveFailedPosition(TaskPosition position) {
         removeFailedPosition(position);
-        addResolvedTask(position.identity);
+        addResolvedTask(position.identity, position.contentDigest);
     }
 
     void removeFailedPosition(TaskPosition position) {
@@ -178,8 +178,10 @@ final class PositionTable {
         if (position.order.countPositions() == 0) ordersByKey.remove(position.order.orderingKey);
     }
 
-    private void addResolvedTask(TaskIdentity identity) {
-        resolvedTasks.add(identity);
-        if (resolvedTasks.size() > MAX_RESOLVED_TASKS) resolvedTasks.remove(resolvedTasks.iterator().next());
+    private void addResolvedTask(TaskIdentity identity, long digest) {
+        digestsByResolvedTask.put(identity, digest);
+        if (digestsByResolvedTask.size() > MAX_RESOLVED_TASKS)
+            digestsByResolvedTask.remove(
+                    digestsByResolvedTask.keySet().iterator().next());
     }
 }

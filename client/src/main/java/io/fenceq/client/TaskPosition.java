@@ -1,7 +1,7 @@
 package io.fenceq.client;
 
-import java.util.List;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A task's position in the order of its key, shared by all calls for that task. See {@link PositionTable}. */

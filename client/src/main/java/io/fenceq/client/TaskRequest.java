@@ -1,11 +1,11 @@
 package io.fenceq.client;
 
-import io.fenceq.protocol.v1.Predecessor;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.Predecessor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -95,7 +95,10 @@ public final class TaskRequest {
      * ordering key, is committed. Only a task that another client enqueues needs this.
      */
     public TaskRequest withPredecessor(String queue, String predecessorTaskKey) {
-        return withOptions(options.toBuilder().setAfter(Predecessor.newBuilder().setQueue(queue).setTaskKey(checkUnicode("predecessorTaskKey", predecessorTaskKey))));
+        return withOptions(options.toBuilder()
+                .setAfter(Predecessor.newBuilder()
+                        .setQueue(queue)
+                        .setTaskKey(checkUnicode("predecessorTaskKey", predecessorTaskKey))));
     }
 
     /** Rounds up, because a task never runs early. */

@@ -1,22 +1,22 @@
 package io.fenceq.client;
 
-import io.fenceq.protocol.Enqueues;
-import java.util.HashMap;
-import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -183,7 +183,8 @@ class ProducerOrderPropertyTest {
                             .filter(task -> !committedTasks.contains(task))
                             .distinct()
                             .toList();
-                    unansweredRequests.add(new ReceivedRequest(stream, request, tasks.isEmpty() ? List.of() : listEarlierTasks(tasks.get(0))));
+                    unansweredRequests.add(new ReceivedRequest(
+                            stream, request, tasks.isEmpty() ? List.of() : listEarlierTasks(tasks.get(0))));
                     if (tasks.isEmpty() || request.getEnqueueTask().hasAfter()) continue;
                     assertEquals(
                             listPositions(tasks.get(0).getQueue())
@@ -240,8 +241,10 @@ class ProducerOrderPropertyTest {
         private boolean checkPredecessor(ReceivedRequest received) {
             EnqueueTaskRequest task = received.request().getEnqueueTask();
             if (!task.hasAfter()) return true;
-            Long callId = callIdsByTask.get(createTask(Enqueues.getPredecessorQueue(task), task.getAfter().getTaskKey()));
-            if (callId == null || (task.getAfter().getCallId() != 0 && task.getAfter().getCallId() != callId)) return false;
+            Long callId = callIdsByTask.get(createTask(
+                    Enqueues.getPredecessorQueue(task), task.getAfter().getTaskKey()));
+            if (callId == null
+                    || (task.getAfter().getCallId() != 0 && task.getAfter().getCallId() != callId)) return false;
             assertTrue(committedTasks.containsAll(received.earlierTasks()), task::toString);
             pipelinedCommitCount++;
             return true;
@@ -259,7 +262,9 @@ class ProducerOrderPropertyTest {
         }
 
         private List<EnqueueTaskRequest> listEarlierTasks(EnqueueTaskRequest task) {
-            return listPositions(task.getQueue()).takeWhile(other -> !other.equals(task)).toList();
+            return listPositions(task.getQueue())
+                    .takeWhile(other -> !other.equals(task))
+                    .toList();
         }
 
         private Stream<EnqueueTaskRequest> listPositions(String queue) {

@@ -1,10 +1,5 @@
 package io.fenceq.client;
 
-import io.fenceq.protocol.v1.Predecessor;
-import io.fenceq.protocol.ContentDigest;
-import com.google.protobuf.ByteString;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Iterables;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -13,8 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.protocol.ContentDigest;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CallOrder;
@@ -25,6 +24,7 @@ import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.EnqueueTasksResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.Predecessor;
 import io.fenceq.protocol.v1.QueueShards;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
@@ -139,13 +139,23 @@ class ProducerTest {
         var refund = enqueue("q", "refund", "k");
         List<Request> requests = takePipelinedEnqueues("charge", "fee", "refund");
 
-        assertEquals(TaskRequest.of("charge", "").withOrderingKey("k").toProto("q"), requests.get(0).getEnqueueTask());
+        assertEquals(
+                TaskRequest.of("charge", "").withOrderingKey("k").toProto("q"),
+                requests.get(0).getEnqueueTask());
         EnqueueTaskRequest fee = requests.get(1).getEnqueueTask();
         assertEquals(
-                Predecessor.newBuilder().setTaskKey("charge").setContentDigest(new ContentDigest().digestContent("k", ByteString.EMPTY)).build(),
+                Predecessor.newBuilder()
+                        .setTaskKey("charge")
+                        .setContentDigest(new ContentDigest().digestContent("k", ByteString.EMPTY))
+                        .build(),
                 fee.getAfter());
         assertNotEquals(0, fee.getCallId());
-        assertEquals(Predecessor.newBuilder().setTaskKey("fee").setCallId(fee.getCallId()).build(), requests.get(2).getEnqueueTask().getAfter());
+        assertEquals(
+                Predecessor.newBuilder()
+                        .setTaskKey("fee")
+                        .setCallId(fee.getCallId())
+                        .build(),
+                requests.get(2).getEnqueueTask().getAfter());
         requests.forEach(getStream()::accept);
         assertNotNull(refund.getNow(null));
         enqueue("q", "later", "k");
@@ -155,15 +165,24 @@ class ProducerTest {
     @Test
     void pipelinesAcrossQueuesOfAKnownGroupAndBehindABatch() {
         for (String queue : List.of("pay.charges", "pay.refunds"))
-            producer.call(Request.newBuilder().setGetQueue(GetQueueRequest.newBuilder().setQueue(queue)).build(), new CompletableFuture<>());
+            producer.call(
+                    Request.newBuilder()
+                            .setGetQueue(GetQueueRequest.newBuilder().setQueue(queue))
+                            .build(),
+                    new CompletableFuture<>());
         acceptLookups(2);
         enqueueBatchInto("pay.charges", "k", "debit", "credit");
-        long callId = takeEnqueue("debit", "credit").getEnqueueTasks().getTasks(1).getCallId();
+        long callId =
+                takeEnqueue("debit", "credit").getEnqueueTasks().getTasks(1).getCallId();
         enqueue("pay.refunds", "refund", "k");
 
         assertNotEquals(0, callId);
         assertEquals(
-                Predecessor.newBuilder().setQueue("pay.charges").setTaskKey("credit").setCallId(callId).build(),
+                Predecessor.newBuilder()
+                        .setQueue("pay.charges")
+                        .setTaskKey("credit")
+                        .setCallId(callId)
+                        .build(),
                 takeEnqueue("refund").getEnqueueTask().getAfter());
     }
 
@@ -204,7 +223,10 @@ class ProducerTest {
     @Test
     void retriesAloneUntilTheApplicationsPredecessorIsCommitted() {
         enqueue("q", "fee", "k");
-        EnqueueTaskRequest refund = TaskRequest.of("refund", "").withOrderingKey("k").withPredecessor("charges", "charge").toProto("q");
+        EnqueueTaskRequest refund = TaskRequest.of("refund", "")
+                .withOrderingKey("k")
+                .withPredecessor("charges", "charge")
+                .toProto("q");
         producer.enqueueTask(refund, new CompletableFuture<>());
         enqueue("q", "later", "k");
         getStream().accept(takeEnqueue("fee"));
@@ -332,7 +354,8 @@ class ProducerTest {
         getStream().refuse(takeEnqueue("refund"), ErrorCode.PERMISSION_DENIED);
 
         var failedRepeat = enqueue("q", "charge", "k");
-        for (int index = 0; index < 2; index++) getStream().refuse(getStream().takeRequest(), ErrorCode.PERMISSION_DENIED);
+        for (int index = 0; index < 2; index++)
+            getStream().refuse(getStream().takeRequest(), ErrorCode.PERMISSION_DENIED);
         assertTrue(getFailure(failedRepeat).isOutcomeUnknown());
 
         var repeat = enqueue("q", "charge", "k");
@@ -604,7 +627,8 @@ class ProducerTest {
     void suspendsAllKeysRatherThanForgetOne() {
         producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
         enqueue("q", "other", "other-key");
-        for (int index = 0; index <= PositionTable.MAX_FAILED_POSITIONS; index++) enqueue("q", "charge", "key-" + index);
+        for (int index = 0; index <= PositionTable.MAX_FAILED_POSITIONS; index++)
+            enqueue("q", "charge", "key-" + index);
         getStream().accept(takeEnqueue("other"));
 
         assertInstanceOf(
@@ -914,7 +938,8 @@ class ProducerTest {
     }
 
     @CanIgnoreReturnValue
-    private List<CompletableFuture<EnqueueTaskResponse>> enqueueBatchInto(String queue, String orderingKey, String... taskKeys) {
+    private List<CompletableFuture<EnqueueTaskResponse>> enqueueBatchInto(
+            String queue, String orderingKey, String... taskKeys) {
         List<EnqueueTaskRequest> tasks = new ArrayList<>();
         List<CompletableFuture<EnqueueTaskResponse>> results = new ArrayList<>();
         for (String taskKey : taskKeys) {
@@ -948,9 +973,13 @@ class ProducerTest {
     @CanIgnoreReturnValue
     private List<Request> takePipelinedEnqueues(String... expectedTaskKeys) {
         List<Request> requests = getStream().takeRequests();
-        assertEquals(List.of(expectedTaskKeys), Lists.transform(requests, request -> request.getEnqueueTask().getTaskKey()));
+        assertEquals(
+                List.of(expectedTaskKeys),
+                Lists.transform(requests, request -> request.getEnqueueTask().getTaskKey()));
         for (int index = 1; index < requests.size(); index++)
-            assertEquals(expectedTaskKeys[index - 1], requests.get(index).getEnqueueTask().getAfter().getTaskKey());
+            assertEquals(
+                    expectedTaskKeys[index - 1],
+                    requests.get(index).getEnqueueTask().getAfter().getTaskKey());
         return requests;
     }
 
@@ -964,10 +993,14 @@ class ProducerTest {
     @CanIgnoreReturnValue
     private List<Request> answerLookups(String... committedTaskKeys) {
         List<Request> otherRequests = new ArrayList<>();
-        for (var requests = getStream().takeRequests(); !requests.isEmpty(); requests = getStream().takeRequests()) {
+        for (var requests = getStream().takeRequests();
+                !requests.isEmpty();
+                requests = getStream().takeRequests()) {
             for (Request request : requests) {
                 if (!request.hasGetTask()) otherRequests.add(request);
-                else if (List.of(committedTaskKeys).contains(request.getGetTask().getTaskKey())) getStream().accept(request);
+                else if (List.of(committedTaskKeys)
+                        .contains(request.getGetTask().getTaskKey()))
+                    getStream().accept(request);
                 else getStream().refuse(request, ErrorCode.TASK_NOT_FOUND);
             }
         }

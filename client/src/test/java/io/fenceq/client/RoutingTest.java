@@ -54,7 +54,11 @@ class RoutingTest {
 
         enqueueTask("account", "charge");
         enqueueTask("account", "refund");
-        assertEquals(List.of("charge", "refund"), owner.takeRequests().stream().map(request -> request.getEnqueueTask().getTaskKey()).toList());
+        assertEquals(
+                List.of("charge", "refund"),
+                owner.takeRequests().stream()
+                        .map(request -> request.getEnqueueTask().getTaskKey())
+                        .toList());
         owner.disconnect();
         assertEquals("charge", first.takeRequest().getEnqueueTask().getTaskKey());
     }

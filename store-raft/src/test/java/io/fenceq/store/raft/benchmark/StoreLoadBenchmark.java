@@ -33,6 +33,8 @@ final class StoreLoadBenchmark {
 
     private static final int NODE_COUNT = 3;
     private static final int OWNER_COUNT = 3;
+    private static final int WRITTEN_SECTORS_INDEX = 6;
+    private static final int SECTOR_BYTES = 512;
     private static final double MIN_PRINTED_MICROS = 0.1;
 
     private final List<Process> nodes = new ArrayList<>();
@@ -102,6 +104,7 @@ final class StoreLoadBenchmark {
         for (SyntheticOwner owner : owners)
             owner.load = new SyntheticOwner.Load((double) fields.get(0) / OWNER_COUNT, fields.get(2));
         Map<NodeThread, Long> startNanos = readThreadNanos();
+        long startBytes = readWrittenBytes();
         synchronized (this) {
             committedTaskCount = 0;
             latenciesNanos.clear();
@@ -112,11 +115,11 @@ final class StoreLoadBenchmark {
                 .forEach((thread, nanos) -> nanosByName
                         .computeIfAbsent(thread.name(), name -> new DoubleSummaryStatistics())
                         .accept((double) (nanos - startNanos.getOrDefault(thread, 0L))));
-        printStep(step, fields.get(1), nanosByName);
+        printStep(step, fields.get(1), readWrittenBytes() - startBytes, nanosByName);
     }
 
     /** Each thread name has the time of all its threads, and in brackets that of the busiest one, in microseconds per task. */
-    private synchronized void printStep(String step, long seconds, Map<String, DoubleSummaryStatistics> nanosByName) {
+    private synchronized void printStep(String step, long seconds, long writtenBytes, Map<String, DoubleSummaryStatistics> nanosByName) {
         checkState(committedTaskCount > 0, "step %s committed no task", step);
         var threads = new StringBuilder();
         double totalMicros = 0;
@@ -129,13 +132,27 @@ final class StoreLoadBenchmark {
         }
         latenciesNanos.sort(null);
         System.out.printf(
-                "%s: %d tasks/s, commit p50 %.1f p99 %.1f ms, %.2f us without JIT;%s%n",
+                "%s: %d tasks/s, commit p50 %.1f p99 %.1f max %.0f ms, %d B per replica, %.2f us without JIT;%s%n",
                 step,
                 committedTaskCount / seconds,
                 latenciesNanos.get(latenciesNanos.size() / 2) / 1e6,
                 latenciesNanos.get(latenciesNanos.size() * 99 / 100) / 1e6,
+                latenciesNanos.get(latenciesNanos.size() - 1) / 1e6,
+                writtenBytes / NODE_COUNT / committedTaskCount,
                 totalMicros,
                 threads);
+    }
+
+    /** Counts the writes of all processes. The nodes' own counters include whole cached folios; see journal/store-cost.md. */
+    private static long readWrittenBytes() throws IOException {
+        long sectorCount = 0;
+        try (var devices = Files.newDirectoryStream(Path.of("/sys/block"), "{vd,sd,nvme}*")) {
+            for (Path device : devices) {
+                String statistics = Files.readString(device.resolve("stat"));
+                sectorCount += Long.parseLong(Splitter.on(' ').omitEmptyStrings().splitToList(statistics).get(WRITTEN_SECTORS_INDEX));
+            }
+        }
+        return SECTOR_BYTES * sectorCount;
     }
 
     private Map<NodeThread, Long> readThreadNanos() throws IOException {

@@ -12,20 +12,27 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
-/** The commits of one shard of {@code peer-wide}: nine mutations per task, with the sizes and varying fields of real ones. */
+/** The commits of one shard of {@code peer-wide}: four mutations per task, with the sizes and varying fields of real ones. */
 final class SyntheticShard {
     private static final long OWNER = 7;
     private static final long EXPIRY_MILLIS = TimeUnit.DAYS.toMillis(7);
     private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
     /** The false positives of an owner's filter of task keys. */
-    private static final int TASKS_PER_READ = 100;
+    private static final int TASKS_PER_READ = 250;
+
+    // The value of a combined row.
+    private static final int PAYLOAD_OFFSET = 187;
+    private static final int PAYLOAD_BYTES = 256;
+
+    /** The rows with the hashes of retired keys are overwritten in a cycle. */
+    private static final int HASH_ROW_COUNT = 256;
 
     private final int shard;
     private final SplittableRandom random;
     private final Mutations.Builder mutations = new Mutations.Builder();
-    private final byte[] constantFields = new byte[160];
-    private final ByteBuffer value = ByteBuffer.allocate(264);
+    private final byte[] constantFields = new byte[PAYLOAD_OFFSET];
+    private final ByteBuffer value = ByteBuffer.allocate(PAYLOAD_OFFSET + PAYLOAD_BYTES);
     private long sequence;
     private long enqueuedCount;
     private long completedCount;
@@ -33,7 +40,9 @@ final class SyntheticShard {
     SyntheticShard(int shard) {
         this.shard = shard;
         random = new SplittableRandom(shard);
-        random.nextBytes(constantFields);
+        new SplittableRandom(0).nextBytes(constantFields);
+        enqueuedCount = random.nextInt(1 << 24);
+        completedCount = enqueuedCount;
     }
 
     WriteOperation createAcquisition() {
@@ -61,29 +70,28 @@ final class SyntheticShard {
             byte[] historyKey = ByteBuffer.wrap(createDigestKey(0x7e, ~task, 32))
                     .putLong(23, ~task)
                     .array();
-            putValue(historyKey, startValue(task), 25, EXPIRY_MILLIS);
+            putValue(historyKey, startValue(0).putInt(17, (int) task), 26, EXPIRY_MILLIS);
         }
+        byte[] hashes = new byte[5 * (int) (completedCount - firstCompleted)];
+        random.nextBytes(hashes);
+        mutations.put(createKey(0x42, 1, sequence % HASH_ROW_COUNT, 29), hashes, EXPIRY_MILLIS);
         return new WriteOperation.Commit(shard, OWNER, 1, ++sequence, 1, mutations.build());
     }
 
     private void leaseTask(long task) {
-        byte[] taskRow = createDigestKey(0xc0, task, 17);
-        byte[] keyRow = createDigestKey(0x80, ~task, 17);
-        putValue(keyRow, startValue(task).put(6, taskRow), 24, NEVER_EXPIRES);
-        for (int offset = 3; offset < 259; offset += Long.BYTES) value.putLong(offset, random.nextLong());
-        putValue(createKey(0x03, 1, task, 17), value.put(0, constantFields, 0, 3), 259, NEVER_EXPIRES);
-        putValue(createKey(0x13, 1, task, 17), startValue(task).put(6, taskRow), 27, NEVER_EXPIRES);
-        startValue(task).putInt(25, random.nextInt()).put(33, keyRow).put(68, (byte) task);
-        value.putLong(92, random.nextLong()).put(112, (byte) task).putLong(125, random.nextLong());
-        putValue(taskRow, value, 159, NEVER_EXPIRES);
+        startValue(0).put(2, createDigestKey(0xc0, task, 17)).putInt(23, (int) task).put(94, (byte) sequence);
+        value.putInt(45, random.nextInt()).put(53, createDigestKey(0x80, ~task, 17)).putInt(85, (int) task);
+        value.put(111, (byte) random.nextInt(8)).putLong(113, random.nextLong()).put(129, (byte) task);
+        value.putLong(148, random.nextLong()).putLong(158, random.nextLong()).put(177, (byte) task);
+        for (int offset = PAYLOAD_OFFSET; offset < value.capacity(); offset += Long.BYTES)
+            value.putLong(offset, random.nextLong());
+        putValue(createKey(0x0e, shard % 4, task, 17), value, value.capacity(), NEVER_EXPIRES);
     }
 
     private void completeTask(long task) {
-        mutations.delete(createDigestKey(0x80, ~task, 17));
-        mutations.delete(createKey(0x03, 1, task, 17));
-        mutations.delete(createKey(0x13, 1, task, 17));
-        startValue(task).putLong(5, random.nextLong()).put(13, (byte) task).put(17, (byte) task);
-        putValue(createDigestKey(0xc0, task, 17), value, 51, EXPIRY_MILLIS);
+        mutations.delete(createKey(0x0e, shard % 4, task, 17));
+        startValue(task).putLong(5, random.nextLong()).put(16, (byte) task).put(39, (byte) random.nextInt(8));
+        putValue(createDigestKey(0xc0, task, 17), value, 52, EXPIRY_MILLIS);
     }
 
     private ByteBuffer startValue(long task) {

@@ -44,7 +44,7 @@ public interface ReplicatedStateMachine<R> extends CheckpointSource {
     /** Passes the records of a proposed {@code command}, in ascending order and without overlaps. Any thread may call it. */
     default void findRecords(ByteBuffer command, RecordVisitor visitor) {}
 
-    /** Applies one command of the current entry. The bytes of {@code command} are on the heap and never change. */
+    /** Applies one command of the current entry. The bytes of {@code command} are on the heap, and valid only during this call. */
     R applyCommand(ByteBuffer command);
 
     /**

@@ -37,6 +37,7 @@ public final class EntryApplier<R> extends StateMachineAdapter {
     private final ReplicatedStateMachine<R> stateMachine;
     private final Leadership leadership;
     private final StateChecksums checksums;
+    private final EntryReader entryReader = new EntryReader();
     private volatile long appliedIndex;
 
     public EntryApplier(
@@ -110,11 +111,10 @@ public final class EntryApplier<R> extends StateMachineAdapter {
         @SuppressWarnings("unchecked") // Only this group's batcher creates batches.
         ProposalBatcher<R>.Batch batch =
                 done instanceof ProposalBatcher<?>.Batch ? (ProposalBatcher<R>.Batch) done : null;
-        for (ByteBuffer command : ProposalBatcher.listCommands(batch != null ? batch.getOriginalEntry() : entry)) {
-            R result = stateMachine.applyCommand(command);
-            if (batch != null) {
-                batch.addResult(result);
-            }
+        if (batch == null) {
+            entryReader.visitCommands(entry, stateMachine::applyCommand);
+        } else {
+            for (ByteBuffer command : batch.commands) batch.addResult(stateMachine.applyCommand(command.duplicate()));
         }
         stateMachine.finishEntry(index);
         if (batch != null) {

@@ -28,7 +28,7 @@ import java.util.function.Consumer;
 public final class ProposalBatcher<R> {
     public static final byte COMMANDS_ENTRY = 1;
     public static final byte CHECKSUM_ENTRY = 2;
-    public static final byte COMPRESSED_ENTRY = 4;
+    public static final byte COMPRESSED_ENTRY = 5;
 
     // Enough that a round trip between zones does not wait for the window.
     private static final int MAX_ENTRIES_IN_FLIGHT = 64;
@@ -37,7 +37,7 @@ public final class ProposalBatcher<R> {
     /** A larger command gets an entry of its own. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
-    /** Bounds the compressor's buffer, and the time for which one entry occupies the event loop. */
+    /** Bounds the buffer of an {@link EntryReader}, and the time for which one entry occupies the event loop. */
     private static final int MAX_COMPRESSED_BYTES = 4 * MAX_ENTRY_BYTES;
 
     private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -51,7 +51,7 @@ public final class ProposalBatcher<R> {
     private final Consumer<Task> appender;
     private final Queue<Proposal<R>> waitingProposals = new ArrayDeque<>();
     private final EntryInterval interval;
-    private final EntryCompressor compressor;
+    private final ReplicatedStateMachine<R> stateMachine;
     private boolean isAppendQueued;
     private boolean isTimerRunning;
     private long waitingBytes;
@@ -67,21 +67,8 @@ public final class ProposalBatcher<R> {
         this.context = context;
         this.leadership = leadership;
         this.appender = appender;
-        compressor = new EntryCompressor(stateMachine::findRecords);
+        this.stateMachine = stateMachine;
         interval = new EntryInterval(context.options().groupCount(), System.nanoTime());
-    }
-
-    /** Returns the commands of {@code storedEntry}, without changing its position. An entry of another type has none. */
-    public static List<ByteBuffer> listCommands(ByteBuffer storedEntry) {
-        ByteBuffer entry = EntryCompressor.decompressEntry(storedEntry);
-        List<ByteBuffer> commands = new ArrayList<>();
-        if (entry.get(entry.position()) != COMMANDS_ENTRY) return commands;
-        for (int offset = entry.position() + 1; offset < entry.limit(); ) {
-            int length = entry.getInt(offset);
-            commands.add(entry.slice(offset + Integer.BYTES, length));
-            offset += Integer.BYTES + length;
-        }
-        return commands;
     }
 
     public void addProposal(ByteBuffer command, ProposalCallback<R> callback) {
@@ -153,12 +140,10 @@ public final class ProposalBatcher<R> {
             entryBytes += commandBytes;
             commandCount++;
         }
-        byte[] original = new byte[entryBytes];
-        ByteBuffer entry = ByteBuffer.wrap(original).put(COMMANDS_ENTRY);
-        Batch batch = new Batch(commandCount, original);
+        Batch batch = new Batch(commandCount, entryBytes);
         for (int i = 0; i < commandCount; i++) {
             Proposal<R> proposal = removeProposal();
-            entry.putInt(proposal.command().remaining()).put(proposal.command().duplicate());
+            batch.commands.add(proposal.command());
             batch.callbacks.add(proposal.callback());
         }
         entriesInFlight++;
@@ -167,8 +152,16 @@ public final class ProposalBatcher<R> {
         nextEntryNanos = nowNanos + interval.recordEntry(entryBytes, nowNanos);
         boolean shouldCompress = entryBytes <= MAX_COMPRESSED_BYTES
                 && (interval.isThroughputHigh() || context.tuning().compressesAlways());
-        byte[] stored = shouldCompress ? compressor.compressEntry(original) : original;
-        appender.accept(new Task(ByteBuffer.wrap(stored), batch, leadership.getTerm()));
+        byte[] compressed =
+                shouldCompress ? EntryCompressor.compressCommands(batch.commands, entryBytes, stateMachine::findRecords) : null;
+        ByteBuffer entry = compressed != null ? ByteBuffer.wrap(compressed) : concatenateCommands(batch.commands, entryBytes);
+        appender.accept(new Task(entry, batch, leadership.getTerm()));
+    }
+
+    private static ByteBuffer concatenateCommands(List<ByteBuffer> commands, int entryBytes) {
+        ByteBuffer entry = ByteBuffer.allocate(entryBytes).put(COMMANDS_ENTRY);
+        for (ByteBuffer command : commands) entry.putInt(command.remaining()).put(command.duplicate());
+        return entry.flip();
     }
 
     private Proposal<R> removeProposal() {
@@ -182,17 +175,16 @@ public final class ProposalBatcher<R> {
         private final List<ProposalCallback<R>> callbacks;
         private final List<R> results;
 
-        /** Saves the leader the decompression. */
-        private final byte[] originalEntry;
+        /** Saves the leader the expansion of a compressed entry. */
+        final List<ByteBuffer> commands;
 
-        private Batch(int commandCount, byte[] originalEntry) {
-            this.originalEntry = originalEntry;
+        private final int entryBytes;
+
+        private Batch(int commandCount, int entryBytes) {
+            this.entryBytes = entryBytes;
+            commands = new ArrayList<>(commandCount);
             callbacks = new ArrayList<>(commandCount);
             results = new ArrayList<>(commandCount);
-        }
-
-        ByteBuffer getOriginalEntry() {
-            return ByteBuffer.wrap(originalEntry);
         }
 
         void addResult(R result) {
@@ -203,7 +195,7 @@ public final class ProposalBatcher<R> {
         public void run(Status status) {
             context.runLater(() -> {
                 entriesInFlight--;
-                bytesInFlight = getBytesInFlight() - originalEntry.length;
+                bytesInFlight = getBytesInFlight() - entryBytes;
                 appendEntries();
                 for (int i = 0; i < callbacks.size(); i++) {
                     if (status.isOk()) {

@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import io.fenceq.store.raft.consensus.CommittedLog;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
-import io.fenceq.store.raft.consensus.commit.ProposalBatcher;
+import io.fenceq.store.raft.consensus.commit.EntryReader;
 import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.election.Leadership;
 import io.fenceq.store.raft.consensus.storage.GroupStorage;
@@ -34,14 +34,18 @@ record StoredCommittedLog(GroupStorage storage, Leadership leadership, BiConsume
 
         long lastIndex = Math.min(maxIndex, getCommittedEntry().getIndex());
         List<ByteBuffer> commands = new ArrayList<>();
+        var reader = new EntryReader();
         Position last = after;
         long byteCount = 0;
         while (last.getIndex() < Math.min(lastIndex, stored.getIndex())) {
             LogEntry entry = storage.getLog().getEntry(last.getIndex() + 1);
             if (entry == null) throw createGapError(last, term);
-            List<ByteBuffer> entryCommands = entry.getType() == EntryType.ENTRY_TYPE_DATA
-                    ? ProposalBatcher.listCommands(entry.getData())
-                    : List.of();
+            List<ByteBuffer> entryCommands = new ArrayList<>();
+            if (entry.getType() == EntryType.ENTRY_TYPE_DATA) {
+                reader.visitCommands(
+                        entry.getData(),
+                        command -> entryCommands.add(ByteBuffer.allocate(command.remaining()).put(command).flip()));
+            }
             // The commands of a compressed entry are larger than the entry.
             byteCount += Math.max(
                     entry.getData().remaining(),

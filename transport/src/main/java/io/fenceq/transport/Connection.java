@@ -200,7 +200,7 @@ public final class Connection {
         List<ByteBuf> frames = List.copyOf(framesBeforeOpen);
         framesBeforeOpen.clear();
         frames.forEach(this::writeFrame);
-        HandshakeHandler.startFrames(openChannel, new FrameHandler());
+        HandshakeHandler.startFrames(openChannel, peerHandshake.purpose(), new FrameHandler());
     }
 
     /** Drops unsent frames, and passes {@code reason} to the listener. Only for the connection's event loop. */

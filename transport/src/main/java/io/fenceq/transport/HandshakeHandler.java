@@ -48,10 +48,14 @@ abstract class HandshakeHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Passes all further frames of {@code channel} to {@code frameHandler}. */
-    static void startFrames(Channel channel, ChannelHandler frameHandler) {
+    static void startFrames(Channel channel, Purpose purpose, ChannelHandler frameHandler) {
+        LengthFieldBasedFrameDecoder decoder = Frames.createDecoder(Frames.MAX_FRAME_BYTES);
+        // The store's frames span many reads, and their receiver copies them anyway.
+        if (purpose == Purpose.RAFT || purpose == Purpose.STORE_CLIENT)
+            decoder.setCumulator(LengthFieldBasedFrameDecoder.COMPOSITE_CUMULATOR);
         channel.pipeline().replace(HandshakeHandler.class, null, frameHandler);
         channel.pipeline()
-                .replace(LengthFieldBasedFrameDecoder.class, null, Frames.createDecoder(Frames.MAX_FRAME_BYTES));
+                .replace(LengthFieldBasedFrameDecoder.class, null, decoder);
     }
 
     @Override

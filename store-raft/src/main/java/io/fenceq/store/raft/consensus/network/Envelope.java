@@ -98,7 +98,7 @@ record Envelope(long requestId, long clusterId, long incarnation, Position progr
                 crcOffset, Disk.computeCrc(frame.nioBuffer(checkedOffset, frame.writerIndex() - checkedOffset)));
     }
 
-    /** The entries of an {@link AppendEntriesRequest} are not copied, and are valid only as long as {@code frame}. */
+    /** The entries of an {@link AppendEntriesRequest} are not copied, and are valid only as long as {@code frame}, which is on the heap. */
     static Envelope decodeFrame(ByteBuf frame) {
         if (frame.readInt() != Disk.computeCrc(frame.nioBuffer())) {
             throw new IllegalArgumentException("A Raft frame fails its checksum");
@@ -113,7 +113,7 @@ record Envelope(long requestId, long clusterId, long incarnation, Position progr
 
     private static Message decodeMessage(ByteBuf frame) {
         Message prototype = PROTOTYPES.get(frame.readUnsignedByte());
-        CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame.nioBuffer()).newCodedInput();
+        CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame.array(), frame.arrayOffset() + frame.readerIndex(), frame.readableBytes()).newCodedInput();
         in.enableAliasing(prototype instanceof AppendEntriesRequest);
         try {
             return prototype.getParserForType().parseFrom(in);

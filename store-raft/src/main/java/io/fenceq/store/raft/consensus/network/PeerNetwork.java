@@ -20,6 +20,7 @@ import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.Purpose;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Collection;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The connections of one group to its other replicas. Methods run on the event loop unless they say otherwise. */
 public final class PeerNetwork implements ConnectionListener, PeerLinks {
     private static final int MAX_PEER_COUNT = 64;
+    private static final int MAX_REUSED_FRAME_BYTES = 4 << 20;
 
     /** Answers the requests of other replicas. */
     public interface RequestHandler {
@@ -61,6 +63,7 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
     private final long incarnation = new SecureRandom().nextLong();
     private final Map<String, Peer> peersByName = new ConcurrentHashMap<>();
     private final Map<String, Connection> inboundConnectionsByName = new HashMap<>();
+    private byte[] frameBytes = {};
     private boolean isClosed;
 
     public PeerNetwork(
@@ -159,9 +162,14 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         return new Envelope(requestId, clusterId, incarnation, progressSupplier.get(), message).encodeFrame();
     }
 
-    /** Repeats the handshake's check, because either side can learn its cluster ID after the handshake. */
+    /** Repeats the handshake's check, because either side can learn its cluster ID after the handshake. Entries are valid until the next call. */
     Envelope decodeFrame(ByteBuf frame) {
-        Envelope envelope = Envelope.decodeFrame(frame);
+        // Protobuf would copy direct memory twice, into new arrays.
+        int length = frame.readableBytes();
+        byte[] bytes = length <= frameBytes.length ? frameBytes : new byte[length + length / 4];
+        if (bytes.length <= MAX_REUSED_FRAME_BYTES) frameBytes = bytes;
+        frame.readBytes(bytes, 0, length);
+        Envelope envelope = Envelope.decodeFrame(Unpooled.wrappedBuffer(bytes).writerIndex(length));
         long clusterId = context.identity().getClusterId();
         if (envelope.clusterId() != clusterId
                 && envelope.clusterId() != Handshake.UNKNOWN_CLUSTER_ID

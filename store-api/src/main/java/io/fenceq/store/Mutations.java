@@ -40,6 +40,15 @@ public final class Mutations {
         return byteCount == encoded.length ? encoded : copyBytes(encodedOffset, byteCount);
     }
 
+    /** Returns the array that has the encoding at {@link #getOffset}. The caller must not modify it. */
+    public byte[] getArray() {
+        return encoded;
+    }
+
+    public int getOffset() {
+        return encodedOffset;
+    }
+
     public int getByteCount() {
         return byteCount;
     }

@@ -7,8 +7,8 @@ import io.fenceq.store.Mutations;
 import java.nio.ByteBuffer;
 
 /**
- * The mutations of the latest commits, in a circular array, with counts of the puts that {@link YoungTable}s refer to, which
- * are called live. A record is a commit's shard (4 bytes), the length of its mutations (4 bytes) and those. For the apply thread.
+ * The young puts of the latest commits, in a circular array, with counts of those that {@link YoungTable}s refer to, which
+ * are called live. A record is a commit's shard (4 bytes), the length of its puts (4 bytes) and those. For the apply thread.
  */
 final class YoungRing {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -25,6 +25,7 @@ final class YoungRing {
     private int oldestOffset;
     private int endOffset;
     private int wrapOffset;
+    private int newestOffset;
 
     private int liveCount;
     private int liveBytes;
@@ -56,17 +57,30 @@ final class YoungRing {
                 : recordBytes <= freeEndOffset - endOffset;
     }
 
-    /** Requires {@link #hasSpaceFor}. Returns the offset of the copy of {@code mutations}, which is never 0. */
-    int addRecord(int shard, Mutations mutations) {
+    /** Requires {@link #hasSpaceFor}. The record will take some of the puts of {@code mutations}. */
+    void startRecord(int shard, Mutations mutations) {
         if (HEADER_BYTES + mutations.getByteCount() > bytes.length - endOffset) {
             wrapOffset = endOffset;
             endOffset = 0;
         }
-        headers.putInt(endOffset, shard).putInt(endOffset + Integer.BYTES, mutations.getByteCount());
-        int offset = endOffset + HEADER_BYTES;
-        mutations.copyTo(bytes, offset);
-        endOffset = offset + mutations.getByteCount();
+        newestOffset = endOffset;
+        headers.putInt(newestOffset, shard);
+        endOffset += HEADER_BYTES;
+    }
+
+    /** Copies a put into the started record, and returns its offset, which is never 0. */
+    int addLivePut(byte[] source, int sourceOffset, int length) {
+        int offset = endOffset;
+        System.arraycopy(source, sourceOffset, bytes, offset, length);
+        endOffset = offset + length;
+        liveCountsByPage[offset >> PAGE_SHIFT]++;
+        liveCount++;
+        liveBytes += length;
         return offset;
+    }
+
+    void finishRecord() {
+        headers.putInt(newestOffset + Integer.BYTES, endOffset - newestOffset - HEADER_BYTES);
     }
 
     int getOldestShard() {
@@ -100,12 +114,6 @@ final class YoungRing {
         } else if (wrapOffset == 0 && oldestOffset == endOffset) {
             removeAllRecords();
         }
-    }
-
-    void addLivePut(int offset, int length) {
-        liveCountsByPage[offset >> PAGE_SHIFT]++;
-        liveCount++;
-        liveBytes += length;
     }
 
     void removeLivePut(int offset) {

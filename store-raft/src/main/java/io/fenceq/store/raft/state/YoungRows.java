@@ -47,6 +47,7 @@ final class YoungRows {
     private final long[] chunkHashes = new long[MAX_CHUNK_LENGTH];
     private final int[] chunkTags = new int[MAX_CHUNK_LENGTH];
     private final int[] deleteIndexes = new int[MAX_CHUNK_LENGTH];
+    private final int[] probedTags = new int[MAX_CHUNK_LENGTH];
     private int chunkLength;
     private int chunkDeleteCount;
 
@@ -75,17 +76,18 @@ final class YoungRows {
             tables.setRelease(shard, table);
         }
         int byteCount = mutations.getByteCount();
-        boolean isInRing = byteCount > 0 && byteCount <= ring.getBytes().length / RING_BYTES_PER_COMMIT_BYTE;
+        boolean isInRing = !bypass.isActive() && byteCount > 0 && byteCount <= ring.getBytes().length / RING_BYTES_PER_COMMIT_BYTE;
         while (isInRing && !ring.hasSpaceFor(mutations)) displaceOldestCommit();
-        byte[] bytes = isInRing ? ring.getBytes() : mutations.getEncoded();
-        int startOffset = isInRing ? ring.addRecord(shard, mutations) : 0;
+        if (isInRing) ring.startRecord(shard, mutations);
+        byte[] bytes = mutations.getArray();
+        int startOffset = mutations.getOffset();
 
         Lock read = database.getReads().startRead(); // Keeps the memory of the key filters allocated.
         try {
             synchronized (table) {
                 for (int offset = startOffset; offset < startOffset + byteCount; offset = chunkOffsets[chunkLength]) {
                     readChunk(shard, bytes, offset, startOffset + byteCount);
-                    applyChunk(shard, table, bytes);
+                    applyChunk(shard, table, bytes, isInRing);
                 }
                 table.lease = lease;
                 finishChanges(table);
@@ -93,6 +95,7 @@ final class YoungRows {
         } finally {
             read.unlock();
         }
+        if (isInRing) ring.finishRecord();
         while (ring.getLiveBytes() > maxLiveBytes || ring.getLiveCount() > maxLiveBytes / MIN_BYTES_PER_LIVE_ROW)
             displaceOldestCommit();
         queue.reserveCapacity(ring.getLiveBytes(), ring.getLiveCount());
@@ -126,15 +129,20 @@ final class YoungRows {
         chunkDeleteCount = deleteCount;
     }
 
-    private void applyChunk(int shard, YoungTable table, byte[] bytes) {
+    private void applyChunk(int shard, YoungTable table, byte[] bytes, boolean isInRing) {
         if (bypass.isActive()) {
             for (int i = 0; i < chunkLength; i++) bufferMutation(shard, bytes, i);
             return;
         }
-        Prefetches.consumeSum(table.prefetchSlots(chunkTags, chunkLength)
+        int probeCount = 0;
+        for (int i = 0; i < chunkLength; i++) {
+            probedTags[probeCount] = chunkTags[i];
+            probeCount += table.hasFirstKeyByte(chunkTags[i]) ? 1 : 0;
+        }
+        Prefetches.consumeSum(table.prefetchSlots(probedTags, probeCount)
                 + prefetchFilters()
-                + table.prefetchKeys(chunkTags, chunkLength));
-        for (int i = 0; i < chunkLength; i++) applyMutation(shard, table, bytes, i);
+                + table.prefetchKeys(probedTags, probeCount));
+        for (int i = 0; i < chunkLength; i++) applyMutation(shard, table, bytes, i, isInRing);
     }
 
     private int prefetchFilters() {
@@ -147,28 +155,32 @@ final class YoungRows {
         return sum;
     }
 
-    private void applyMutation(int shard, YoungTable table, byte[] bytes, int chunkIndex) {
+    private void applyMutation(int shard, YoungTable table, byte[] bytes, int chunkIndex, boolean isInRing) {
         int offset = chunkOffsets[chunkIndex];
         int keyOffset = MutationReader.getKeyOffsetAt(offset);
+        boolean isOfArchivedTable = ArchivedKeys.isArchived(bytes[keyOffset]);
+        boolean isArchivedPut = isOfArchivedTable && MutationReader.getExpiryAt(bytes, offset) != Mutations.NEVER_EXPIRES;
+        if (isArchivedPut && !table.hasFirstKeyByte(chunkTags[chunkIndex])) {
+            bufferMutation(shard, bytes, chunkIndex);
+            return;
+        }
         int slot =
                 table.findSlot(chunkTags[chunkIndex], bytes, keyOffset, MutationReader.getKeyLengthAt(bytes, offset));
         int replacedOffset = table.getOffset(slot);
         if (replacedOffset != 0) ring.removeLivePut(replacedOffset);
 
-        boolean isOfArchivedTable = ArchivedKeys.isArchived(bytes[keyOffset]);
         boolean isBuffered;
         if (MutationReader.isDeleteAt(bytes, offset)) {
             long hash = chunkHashes[chunkIndex];
             isBuffered = isOfArchivedTable
                     || bufferedPuts.mayContain(hash)
                     || getStoredKeys(chunkIndex).mayContain(hash);
-        } else if (isOfArchivedTable && MutationReader.getExpiryAt(bytes, offset) != Mutations.NEVER_EXPIRES) {
+        } else if (isArchivedPut) {
             isBuffered = true;
         } else {
             bypass.recordPut();
-            if (bytes == ring.getBytes() && (replacedOffset != 0 || !table.isFull())) {
-                table.setPut(slot, chunkTags[chunkIndex], offset);
-                ring.addLivePut(offset, chunkOffsets[chunkIndex + 1] - offset);
+            if (isInRing && (replacedOffset != 0 || !table.isFull())) {
+                table.setPut(slot, chunkTags[chunkIndex], ring.addLivePut(bytes, offset, chunkOffsets[chunkIndex + 1] - offset));
                 return;
             }
             bypass.recordDisplacedPuts(1);

@@ -34,6 +34,7 @@ final class YoungTable {
     private long[] slots = new long[MIN_SLOT_COUNT];
 
     private int rowCount;
+    private final char[] rowCountsByFirstKeyByte = new char[1 << Byte.SIZE];
 
     YoungTable(byte[] ring, LeaseRecord lease) {
         this.ring = ring;
@@ -55,6 +56,11 @@ final class YoungTable {
 
     boolean isEmpty() {
         return rowCount == 0;
+    }
+
+    /** Returns whether a row has the first key byte of {@code tag}. */
+    boolean hasFirstKeyByte(int tag) {
+        return rowCountsByFirstKeyByte[getFirstKeyByte(tag)] != 0;
     }
 
     boolean isFull() {
@@ -111,7 +117,10 @@ final class YoungTable {
     }
 
     void setPut(int slot, int tag, int offset) {
-        if (slots[slot] == 0) rowCount++;
+        if (slots[slot] == 0) {
+            rowCount++;
+            rowCountsByFirstKeyByte[getFirstKeyByte(tag)]++;
+        }
         slots[slot] = (long) tag << TAG_SHIFT | offset;
         if (rowCount * MIN_SLOTS_PER_ROW > slots.length) resizeSlots(2 * slots.length);
     }
@@ -120,6 +129,7 @@ final class YoungTable {
     void removePut(int slot) {
         int mask = slots.length - 1;
         int gap = slot;
+        rowCountsByFirstKeyByte[getFirstKeyByte((int) (slots[slot] >>> TAG_SHIFT))]--;
         for (int next = (gap + 1) & mask; slots[next] != 0; next = (next + 1) & mask) {
             int firstSlot = (int) (slots[next] >>> TAG_SHIFT) & mask;
             if (((next - firstSlot) & mask) >= ((next - gap) & mask)) {
@@ -138,9 +148,13 @@ final class YoungTable {
 
     /** Passes the offsets of the puts whose unsigned first key byte is from {@code firstByte} to {@code lastByte}. */
     void forEachPut(int firstByte, int lastByte, IntConsumer action) {
-        for (long content : slots) {
-            int keyByte = getFirstKeyByte((int) (content >>> TAG_SHIFT));
-            if (keyByte >= firstByte && keyByte <= lastByte && content != 0) action.accept((int) content);
+        int remainingCount = 0;
+        for (int keyByte = firstByte; keyByte <= lastByte; keyByte++) remainingCount += rowCountsByFirstKeyByte[keyByte];
+        for (int slot = 0; remainingCount > 0; slot++) {
+            int keyByte = getFirstKeyByte((int) (slots[slot] >>> TAG_SHIFT));
+            if (keyByte < firstByte || keyByte > lastByte || slots[slot] == 0) continue;
+            action.accept(getOffset(slot));
+            remainingCount--;
         }
     }
 

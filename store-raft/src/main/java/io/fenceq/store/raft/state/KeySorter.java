@@ -7,12 +7,14 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.LongStream;
 
 /**
  * Iterates mutations in the order of their shards and keys, and has loaded each into the CPU cache when it returns it.
  *
- * <p>It sorts primitive longs, each with the first bits of a key above the mutation's index. It orders the ties only when
- * the iteration reaches them, so that a mutation misses the cache once.
+ * <p>It sorts primitive longs, each with some bits of a key above the mutation's index. It orders the keys of one shard and
+ * first byte only when the iteration reaches them. That reads them in the order of their addresses, and leaves them in the cache.
  */
 final class KeySorter {
     private static final VarHandle CHUNK = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -27,7 +29,7 @@ final class KeySorter {
     private final int indexBits;
     private final int[] prefetchedOffsets = new int[PREFETCH_COUNT];
 
-    // Invariant: nextItem <= sortedCount <= prefetchedCount <= items.length.
+    // Invariant: nextItem <= prefetchedCount <= sortedCount <= items.length.
     private int nextItem;
     private int sortedCount;
     private int prefetchedCount;
@@ -35,21 +37,27 @@ final class KeySorter {
     /** It is fastest if {@code indexes} ascend. */
     KeySorter(MutationBuffer buffer, int[] indexes) {
         this.buffer = buffer;
+        // A commit has runs of mutations with one prefix. Each is sorted as its prefix above its start in indexes.
+        LongStream.Builder runBuilder = LongStream.builder();
         int indexUnion = 0;
-        int prefixUnion = 0;
-        for (int index : indexes) {
-            indexUnion |= index;
-            prefixUnion |= buffer.getPrefix(index);
+        for (int i = 0, prefix = -1; i < indexes.length; i++) {
+            indexUnion |= indexes[i];
+            if (buffer.getPrefix(indexes[i]) == prefix) continue;
+            prefix = buffer.getPrefix(indexes[i]);
+            runBuilder.add((long) prefix << Integer.SIZE | i);
         }
-        indexBits = countBits(indexUnion);
-        int droppedBits = Math.max(0, countBits(prefixUnion) + Integer.SIZE + indexBits - (Long.SIZE - 1));
+        indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(indexUnion);
+        long[] runs = runBuilder.build().toArray();
+        BitSet runStarts = new BitSet(indexes.length + 1);
+        for (long run : runs) runStarts.set((int) run);
+        runStarts.set(indexes.length);
+        RadixSort.sortRange(runs, 0, runs.length);
         items = new long[indexes.length];
-        for (int i = 0; i < items.length; i++) {
-            int index = indexes[i];
-            long head = (long) buffer.getPrefix(index) << Integer.SIZE | readChunk(index, 1) >>> LENGTH_BITS;
-            items[i] = head >>> droppedBits << indexBits | index;
+        int itemCount = 0;
+        for (long run : runs) {
+            for (int i = (int) run, end = runStarts.nextSetBit(i + 1); i < end; i++)
+                items[itemCount++] = run >>> Integer.SIZE << indexBits | indexes[i];
         }
-        RadixSort.sortRange(items, 0, items.length);
     }
 
     /** Sorts {@code indexes} in place. */
@@ -65,14 +73,14 @@ final class KeySorter {
     int takeNextIndex() {
         if (nextItem == sortedCount) {
             sortedCount = findEndOfTies(nextItem, items.length);
-            while (prefetchedCount < sortedCount) prefetchItems();
             if (sortedCount - nextItem > 1) sortTies(nextItem, sortedCount, 1);
         }
+        if (nextItem == prefetchedCount) prefetchItems();
         return getIndex(nextItem++);
     }
 
     private void prefetchItems() {
-        int count = Math.min(PREFETCH_COUNT, items.length - prefetchedCount);
+        int count = Math.min(PREFETCH_COUNT, sortedCount - prefetchedCount);
         for (int i = 0; i < count; i++) prefetchedOffsets[i] = buffer.getKeyOffset(getIndex(prefetchedCount + i));
         prefetchedCount += count;
         byte[] bytes = buffer.getBytes();
@@ -132,9 +140,5 @@ final class KeySorter {
 
     private int getIndex(int item) {
         return (int) items[item] & (1 << indexBits) - 1;
-    }
-
-    private static int countBits(int value) {
-        return Integer.SIZE - Integer.numberOfLeadingZeros(value);
     }
 }

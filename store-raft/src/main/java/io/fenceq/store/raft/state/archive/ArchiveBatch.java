@@ -4,7 +4,6 @@ import io.fenceq.store.LeaseRules;
 import io.fenceq.store.MutationReader;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +32,9 @@ public final class ArchiveBatch implements Closeable {
         if (LeaseRules.isExpired(expiresAtMillis, shardTimeMillis)) return;
         int slot = getSlot(Segment.getLifetimeClass(expiresAtMillis - shardTimeMillis));
         int keyLength = Archive.SHARD_BYTES + put.getKeyLength();
-        ByteBuffer.wrap(key).putShort((short) shard).put(source, put.getKeyOffset(), put.getKeyLength());
+        key[0] = (byte) (shard >> Byte.SIZE);
+        key[1] = (byte) shard;
+        System.arraycopy(source, put.getKeyOffset(), key, Archive.SHARD_BYTES, put.getKeyLength());
         writers.get(slot)
                 .addRow(key, 0, keyLength, expiresAtMillis, source, put.getValueOffset(), put.getValueLength());
         entries[entryCount++] = Archive.hashKey(key, keyLength) | slot;

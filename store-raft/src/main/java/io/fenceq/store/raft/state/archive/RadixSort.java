@@ -3,7 +3,11 @@ package io.fenceq.store.raft.state.archive;
 /** Sorts hashes and packed keys. Without AVX-512, or on JDK 17, {@code Arrays.sort} takes 3 to 5 times as long. */
 public final class RadixSort {
     private static final int MAX_INSERTION_SORT_LENGTH = 24;
-    private static final int MAX_BUCKET_BITS = 11;
+
+    /** A range of up to this many bits fits the CPU cache, and gets a bucket per value. */
+    private static final int MAX_CACHED_LENGTH_BITS = 15;
+
+    private static final int UNCACHED_BUCKET_BITS = 9;
 
     private RadixSort() {}
 
@@ -28,7 +32,8 @@ public final class RadixSort {
             max = Math.max(max, values[i]);
         }
         if (min == max) return;
-        int bucketBits = Math.min(MAX_BUCKET_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(to - from));
+        int lengthBits = Integer.SIZE - Integer.numberOfLeadingZeros(to - from);
+        int bucketBits = lengthBits <= MAX_CACHED_LENGTH_BITS ? lengthBits : UNCACHED_BUCKET_BITS;
         int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(max - min) - bucketBits);
         int[] offsets = new int[(1 << bucketBits) + 1];
         for (int i = from; i < to; i++) offsets[(int) ((values[i] - min) >>> shift) + 1]++;

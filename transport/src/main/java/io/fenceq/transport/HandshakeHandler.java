@@ -54,8 +54,7 @@ abstract class HandshakeHandler extends SimpleChannelInboundHandler<ByteBuf> {
         if (purpose == Purpose.RAFT || purpose == Purpose.STORE_CLIENT)
             decoder.setCumulator(LengthFieldBasedFrameDecoder.COMPOSITE_CUMULATOR);
         channel.pipeline().replace(HandshakeHandler.class, null, frameHandler);
-        channel.pipeline()
-                .replace(LengthFieldBasedFrameDecoder.class, null, decoder);
+        channel.pipeline().replace(LengthFieldBasedFrameDecoder.class, null, decoder);
     }
 
     @Override

@@ -76,7 +76,8 @@ final class YoungRows {
             tables.setRelease(shard, table);
         }
         int byteCount = mutations.getByteCount();
-        boolean isInRing = !bypass.isActive() && byteCount > 0 && byteCount <= ring.getBytes().length / RING_BYTES_PER_COMMIT_BYTE;
+        boolean isInRing =
+                !bypass.isActive() && byteCount > 0 && byteCount <= ring.getBytes().length / RING_BYTES_PER_COMMIT_BYTE;
         while (isInRing && !ring.hasSpaceFor(mutations)) displaceOldestCommit();
         if (isInRing) ring.startRecord(shard, mutations);
         byte[] bytes = mutations.getArray();
@@ -159,7 +160,8 @@ final class YoungRows {
         int offset = chunkOffsets[chunkIndex];
         int keyOffset = MutationReader.getKeyOffsetAt(offset);
         boolean isOfArchivedTable = ArchivedKeys.isArchived(bytes[keyOffset]);
-        boolean isArchivedPut = isOfArchivedTable && MutationReader.getExpiryAt(bytes, offset) != Mutations.NEVER_EXPIRES;
+        boolean isArchivedPut =
+                isOfArchivedTable && MutationReader.getExpiryAt(bytes, offset) != Mutations.NEVER_EXPIRES;
         if (isArchivedPut && !table.hasFirstKeyByte(chunkTags[chunkIndex])) {
             bufferMutation(shard, bytes, chunkIndex);
             return;
@@ -180,7 +182,10 @@ final class YoungRows {
         } else {
             bypass.recordPut();
             if (isInRing && (replacedOffset != 0 || !table.isFull())) {
-                table.setPut(slot, chunkTags[chunkIndex], ring.addLivePut(bytes, offset, chunkOffsets[chunkIndex + 1] - offset));
+                table.setPut(
+                        slot,
+                        chunkTags[chunkIndex],
+                        ring.addLivePut(bytes, offset, chunkOffsets[chunkIndex + 1] - offset));
                 return;
             }
             bypass.recordDisplacedPuts(1);

@@ -149,7 +149,8 @@ final class YoungTable {
     /** Passes the offsets of the puts whose unsigned first key byte is from {@code firstByte} to {@code lastByte}. */
     void forEachPut(int firstByte, int lastByte, IntConsumer action) {
         int remainingCount = 0;
-        for (int keyByte = firstByte; keyByte <= lastByte; keyByte++) remainingCount += rowCountsByFirstKeyByte[keyByte];
+        for (int keyByte = firstByte; keyByte <= lastByte; keyByte++)
+            remainingCount += rowCountsByFirstKeyByte[keyByte];
         for (int slot = 0; remainingCount > 0; slot++) {
             int keyByte = getFirstKeyByte((int) (slots[slot] >>> TAG_SHIFT));
             if (keyByte < firstByte || keyByte > lastByte || slots[slot] == 0) continue;

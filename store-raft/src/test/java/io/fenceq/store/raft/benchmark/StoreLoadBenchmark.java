@@ -119,7 +119,8 @@ final class StoreLoadBenchmark {
     }
 
     /** Each thread name has the time of all its threads, and in brackets that of the busiest one, in microseconds per task. */
-    private synchronized void printStep(String step, long seconds, long writtenBytes, Map<String, DoubleSummaryStatistics> nanosByName) {
+    private synchronized void printStep(
+            String step, long seconds, long writtenBytes, Map<String, DoubleSummaryStatistics> nanosByName) {
         checkState(committedTaskCount > 0, "step %s committed no task", step);
         var threads = new StringBuilder();
         double totalMicros = 0;
@@ -149,7 +150,10 @@ final class StoreLoadBenchmark {
         try (var devices = Files.newDirectoryStream(Path.of("/sys/block"), "{vd,sd,nvme}*")) {
             for (Path device : devices) {
                 String statistics = Files.readString(device.resolve("stat"));
-                sectorCount += Long.parseLong(Splitter.on(' ').omitEmptyStrings().splitToList(statistics).get(WRITTEN_SECTORS_INDEX));
+                sectorCount += Long.parseLong(Splitter.on(' ')
+                        .omitEmptyStrings()
+                        .splitToList(statistics)
+                        .get(WRITTEN_SECTORS_INDEX));
             }
         }
         return SECTOR_BYTES * sectorCount;

@@ -79,8 +79,13 @@ final class SyntheticShard {
     }
 
     private void leaseTask(long task) {
-        startValue(0).put(2, createDigestKey(0xc0, task, 17)).putInt(23, (int) task).put(94, (byte) sequence);
-        value.putInt(45, random.nextInt()).put(53, createDigestKey(0x80, ~task, 17)).putInt(85, (int) task);
+        startValue(0)
+                .put(2, createDigestKey(0xc0, task, 17))
+                .putInt(23, (int) task)
+                .put(94, (byte) sequence);
+        value.putInt(45, random.nextInt())
+                .put(53, createDigestKey(0x80, ~task, 17))
+                .putInt(85, (int) task);
         value.put(111, (byte) random.nextInt(8)).putLong(113, random.nextLong()).put(129, (byte) task);
         value.putLong(148, random.nextLong()).putLong(158, random.nextLong()).put(177, (byte) task);
         for (int offset = PAYLOAD_OFFSET; offset < value.capacity(); offset += Long.BYTES)

@@ -12,10 +12,9 @@ final class EntryInterval {
     static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final double HIGH_BYTES_PER_NANOSECOND = 0.064;
 
-    /** Above this throughput, the interval is proportional to it. */
-    private static final double MAX_BYTES_PER_NANOSECOND_AT_LONG_INTERVAL = 0.128;
+    /** Above this throughput, the interval starts at {@link #LONG_NANOS} and is proportional to it. */
+    private static final double HIGH_BYTES_PER_NANOSECOND = 0.064;
 
     private final int groupCount;
     private final long shortNanos;
@@ -46,7 +45,6 @@ final class EntryInterval {
             periodBytes = 0;
         }
         if (!isThroughputHigh()) return shortNanos;
-        long scaledNanos = (long) (LONG_NANOS * bytesPerNanosecond / MAX_BYTES_PER_NANOSECOND_AT_LONG_INTERVAL);
-        return Math.max(LONG_NANOS, Math.min(MAX_NANOS, scaledNanos));
+        return Math.min(MAX_NANOS, Math.round(LONG_NANOS * bytesPerNanosecond / HIGH_BYTES_PER_NANOSECOND));
     }
 }

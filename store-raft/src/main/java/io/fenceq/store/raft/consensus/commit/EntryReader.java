@@ -48,7 +48,8 @@ public final class EntryReader {
             visitor.accept(ByteBuffer.wrap(command, 0, length));
         }
         int remainingBytes = entry.arrayOffset() + entry.limit() - offset;
-        checkState(remainingBytes == PADDING_BYTES, "a compressed entry has %s bytes after its commands", remainingBytes);
+        checkState(
+                remainingBytes == PADDING_BYTES, "a compressed entry has %s bytes after its commands", remainingBytes);
     }
 
     /** Returns the offset in {@code input} after the command. */

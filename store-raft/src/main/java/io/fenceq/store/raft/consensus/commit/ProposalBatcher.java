@@ -152,9 +152,11 @@ public final class ProposalBatcher<R> {
         nextEntryNanos = nowNanos + interval.recordEntry(entryBytes, nowNanos);
         boolean shouldCompress = entryBytes <= MAX_COMPRESSED_BYTES
                 && (interval.isThroughputHigh() || context.tuning().compressesAlways());
-        byte[] compressed =
-                shouldCompress ? EntryCompressor.compressCommands(batch.commands, entryBytes, stateMachine::findRecords) : null;
-        ByteBuffer entry = compressed != null ? ByteBuffer.wrap(compressed) : concatenateCommands(batch.commands, entryBytes);
+        byte[] compressed = shouldCompress
+                ? EntryCompressor.compressCommands(batch.commands, entryBytes, stateMachine::findRecords)
+                : null;
+        ByteBuffer entry =
+                compressed != null ? ByteBuffer.wrap(compressed) : concatenateCommands(batch.commands, entryBytes);
         appender.accept(new Task(entry, batch, leadership.getTerm()));
     }
 

@@ -44,7 +44,9 @@ record StoredCommittedLog(GroupStorage storage, Leadership leadership, BiConsume
             if (entry.getType() == EntryType.ENTRY_TYPE_DATA) {
                 reader.visitCommands(
                         entry.getData(),
-                        command -> entryCommands.add(ByteBuffer.allocate(command.remaining()).put(command).flip()));
+                        command -> entryCommands.add(ByteBuffer.allocate(command.remaining())
+                                .put(command)
+                                .flip()));
             }
             // The commands of a compressed entry are larger than the entry.
             byteCount += Math.max(

@@ -113,7 +113,9 @@ record Envelope(long requestId, long clusterId, long incarnation, Position progr
 
     private static Message decodeMessage(ByteBuf frame) {
         Message prototype = PROTOTYPES.get(frame.readUnsignedByte());
-        CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame.array(), frame.arrayOffset() + frame.readerIndex(), frame.readableBytes()).newCodedInput();
+        CodedInputStream in = UnsafeByteOperations.unsafeWrap(
+                        frame.array(), frame.arrayOffset() + frame.readerIndex(), frame.readableBytes())
+                .newCodedInput();
         in.enableAliasing(prototype instanceof AppendEntriesRequest);
         try {
             return prototype.getParserForType().parseFrom(in);

@@ -34,7 +34,8 @@ final class EntryCompressorTest {
             List<Shape> shapes = Stream.generate(() -> createShape(1 + random.nextInt(1 << random.nextInt(9))))
                     .limit(1 + random.nextInt(1 << random.nextInt(10)))
                     .toList();
-            List<ByteBuffer> commands = Stream.generate(() -> createCommand(shapes, random.nextInt(1 << random.nextInt(10))))
+            List<ByteBuffer> commands = Stream.generate(
+                            () -> createCommand(shapes, random.nextInt(1 << random.nextInt(10))))
                     .limit(1 + random.nextInt(4))
                     .toList();
 
@@ -66,7 +67,9 @@ final class EntryCompressorTest {
         ByteBuffer command = createCommand(List.of(createShape(100)), 100);
         for (int i = 0; i < command.limit(); i++) command.put(i, (byte) random.nextInt());
         assertNull(compressCommands(List.of(command), command.remaining()));
-        List<Shape> shapes = Stream.generate(() -> createShape(8 + random.nextInt(64))).limit(30_000).toList();
+        List<Shape> shapes = Stream.generate(() -> createShape(8 + random.nextInt(64)))
+                .limit(30_000)
+                .toList();
         assertNull(compressCommands(List.of(createCommand(shapes, 30_000)), 1 << 30));
     }
 
@@ -92,7 +95,9 @@ final class EntryCompressorTest {
     private List<ByteBuffer> readCommands(ByteBuffer entry) {
         List<ByteBuffer> commands = new ArrayList<>();
         reader.visitCommands(
-                entry, command -> commands.add(ByteBuffer.allocate(command.remaining()).put(command).flip()));
+                entry,
+                command -> commands.add(
+                        ByteBuffer.allocate(command.remaining()).put(command).flip()));
         return commands;
     }
 
@@ -115,8 +120,10 @@ final class EntryCompressorTest {
                 .limit(recordCount)
                 .toList();
         int startOffset = random.nextInt(5);
-        ByteBuffer bytes = ByteBuffer.allocate(
-                        startOffset + chosen.stream().mapToInt(shape -> shape.constants().length).sum())
+        ByteBuffer bytes = ByteBuffer.allocate(startOffset
+                        + chosen.stream()
+                                .mapToInt(shape -> shape.constants().length)
+                                .sum())
                 .position(startOffset);
         List<FoundRecord> records = new ArrayList<>();
         for (Shape shape : chosen) {

@@ -210,7 +210,8 @@ record BufferedView(
                 if (Arrays.compareUnsigned(key, toKey) >= 0) return false;
                 index = buffer.isLastVersion(first, limit)
                         ? first
-                        : buffer.findMutation(buffer.hashKey(first), buffer.getShard(first), key, 0, key.length, limit);
+                        : buffer.findMutation(
+                                buffer.getKeyHash(first), buffer.getShard(first), key, 0, key.length, limit);
                 return true;
             }
             return false;

@@ -115,13 +115,13 @@ final class DatabaseOptions implements AutoCloseable {
                 // Compaction rewrites all of the base level, so it waits for about as much new data as that level
                 // holds.
                 .setLevel0FileNumCompactionTrigger(8)
-                .setMaxBytesForLevelBase(16L * resources.getBufferBytes());
+                .setMaxBytesForLevelBase(8 * resources.getMemtableBytes());
     }
 
     private ColumnFamilyOptions createCommonOptions() {
         return register(new ColumnFamilyOptions())
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setWriteBufferSize(2L * resources.getBufferBytes())
+                .setWriteBufferSize(resources.getMemtableBytes())
                 .setMaxWriteBufferNumber(4);
     }
 

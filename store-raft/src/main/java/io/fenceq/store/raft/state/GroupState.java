@@ -10,6 +10,7 @@ import io.fenceq.store.ReadResult;
 import io.fenceq.store.Seals;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.consensus.StatePosition;
 import io.fenceq.store.raft.state.archive.ArchiveMaintenance;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -29,7 +31,7 @@ import org.rocksdb.RocksDBException;
 /**
  * The leases and rows of one group, between the opening and the closing of its database.
  *
- * <p>The apply thread passes mutations through {@link YoungRows} to a {@link WriteBehindQueue}, and never touches RocksDB.
+ * <p>The apply thread appends mutations to a {@link WriteBehindQueue}, and never touches RocksDB.
  */
 final class GroupState implements AutoCloseable {
     /** Makes the deletes of a nearly idle group reach the disk, which frees their rows. */
@@ -44,7 +46,8 @@ final class GroupState implements AutoCloseable {
     private final Executor flushThread;
     private final Executor checksumThread;
     private final WriteBehindQueue queue;
-    private final YoungRows youngRows;
+    private final AtomicReferenceArray<@Nullable ShardHead> heads =
+            new AtomicReferenceArray<>(WriteCodec.MAX_SHARD_COUNT);
     private final long consistentIndex;
     private final SnapshotExports exports;
     private final ExpirySweeper sweeper;
@@ -62,6 +65,11 @@ final class GroupState implements AutoCloseable {
     private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> lastChecksum = CompletableFuture.completedFuture(true);
     private long lastFlushNanos = System.nanoTime();
+
+    /** A shard's lease, and the position after the mutations that the lease reflects. */
+    private record ShardHead(LeaseRecord lease, long endPosition) {
+        static final ShardHead INITIAL = new ShardHead(LeaseRecord.INITIAL, 0);
+    }
 
     /** Takes ownership of {@code database} if it returns. */
     GroupState(RowDatabase database, StorageResources resources) throws RocksDBException {
@@ -90,8 +98,8 @@ final class GroupState implements AutoCloseable {
                 writerThread,
                 reads,
                 sweeper::onMetadataWritten);
-        youngRows = new YoungRows(queue, database, resources.getBufferBytes(), metadata.leasesByShard());
-        compactor = new TombstoneCompactor(database, resources.getBufferBytes() / 4);
+        metadata.leasesByShard().forEach((shard, lease) -> heads.set(shard, new ShardHead(lease, 0)));
+        compactor = new TombstoneCompactor(database, resources.getMemtableBytes() / 8);
         exports = new SnapshotExports(tasks);
         startArchiveMaintenance(resources);
         tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::runStep);
@@ -158,7 +166,7 @@ final class GroupState implements AutoCloseable {
         if (!decision.lease().equals(lease)) {
             Mutations mutations =
                     decision.appliesMutations() ? ((WriteOperation.Commit) operation).mutations() : Mutations.EMPTY;
-            youngRows.applyWrite(shard, decision.lease(), mutations);
+            heads.setRelease(shard, new ShardHead(decision.lease(), queue.appendMutations(shard, mutations)));
             changedShards.set(shard);
         }
         return decision.result();
@@ -172,7 +180,6 @@ final class GroupState implements AutoCloseable {
         }
         appliedIndex = index;
         queue.finishEntry(index);
-        queue.writeOverdueRange();
         exports.startRequestedExport(this::takeSnapshot, position.lastEntry());
         if (queue.isActiveBufferFull()) {
             var unused = queueRange(); // A failure is recorded in tasks.
@@ -230,13 +237,13 @@ final class GroupState implements AutoCloseable {
         try {
             tasks.checkRunning();
             if (appliedIndex < consistentIndex) return null;
-            // The young rows are read first, so the buffers or the database hold every mutation before their position.
-            YoungView head = YoungView.copyFrom(youngRows.findTable(operation.shard()), operation);
+            // The head is read first, so the buffers or the database hold every mutation before its position.
+            ShardHead head = getHead(operation.shard());
             BufferedView view = new BufferedView(
                     operation.shard(),
                     head.lease(),
                     head.endPosition(),
-                    head.prependRows(queue.getReadableBuffers()),
+                    queue.getReadableBuffers(),
                     database,
                     mayReadFiles);
             ReadResult result = switch (LeaseRules.decideRead(head.lease(), operation)) {
@@ -284,8 +291,12 @@ final class GroupState implements AutoCloseable {
     }
 
     LeaseRecord getLease(int shard) {
-        YoungTable table = youngRows.findTable(shard);
-        return table == null ? LeaseRecord.INITIAL : table.lease;
+        return getHead(shard).lease();
+    }
+
+    private ShardHead getHead(int shard) {
+        ShardHead head = heads.getAcquire(shard);
+        return head != null ? head : ShardHead.INITIAL;
     }
 
     private CompletableFuture<Void> flushAfter(CompletableFuture<Void> write) {
@@ -304,8 +315,6 @@ final class GroupState implements AutoCloseable {
     }
 
     private CompletableFuture<Void> queueRange() {
-        youngRows.promoteAllRows();
-        queue.finishEntry(appliedIndex);
         Map<Integer, LeaseRecord> changedLeases = new HashMap<>();
         changedShards.stream().forEach(shard -> changedLeases.put(shard, getLease(shard)));
         changedShards.clear();

@@ -3,9 +3,6 @@ package io.fenceq.store.raft.state;
 import static io.fenceq.store.raft.state.MutationBuffer.PREFETCH_COUNT;
 
 import io.fenceq.store.raft.state.archive.RadixSort;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.LongStream;
@@ -14,10 +11,10 @@ import java.util.stream.LongStream;
  * Iterates mutations in the order of their shards and keys, and has loaded each into the CPU cache when it returns it.
  *
  * <p>It sorts primitive longs, each with some bits of a key above the mutation's index. It orders the keys of one shard and
- * first byte only when the iteration reaches them. That reads them in the order of their addresses, and leaves them in the cache.
+ * first byte when the iteration reaches them, so that the sort fits the CPU cache, and their ties likewise. A mutation's bytes
+ * therefore miss the cache once.
  */
 final class KeySorter {
-    private static final VarHandle CHUNK = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int CHUNK_BYTES = Integer.BYTES;
     /** Holds the number of remaining key bytes, up to {@code CHUNK_BYTES + 1}, so that a prefix sorts first. */
     private static final int LENGTH_BITS = 3;
@@ -29,10 +26,11 @@ final class KeySorter {
     private final int indexBits;
     private final int[] prefetchedOffsets = new int[PREFETCH_COUNT];
 
-    // Invariant: nextItem <= prefetchedCount <= sortedCount <= items.length.
+    // Invariant: nextItem <= sortedCount <= prefetchedCount <= prefixEnd <= items.length.
     private int nextItem;
     private int sortedCount;
     private int prefetchedCount;
+    private int prefixEnd;
 
     /** It is fastest if {@code indexes} ascend. */
     KeySorter(MutationBuffer buffer, int[] indexes) {
@@ -71,16 +69,24 @@ final class KeySorter {
     }
 
     int takeNextIndex() {
+        if (nextItem == prefixEnd) sortNextPrefix();
         if (nextItem == sortedCount) {
-            sortedCount = findEndOfTies(nextItem, items.length);
+            sortedCount = findEndOfTies(nextItem, prefixEnd);
+            while (prefetchedCount < sortedCount) prefetchItems();
             if (sortedCount - nextItem > 1) sortTies(nextItem, sortedCount, 1);
         }
-        if (nextItem == prefetchedCount) prefetchItems();
         return getIndex(nextItem++);
     }
 
+    private void sortNextPrefix() {
+        prefixEnd = findEndOfTies(nextItem, items.length);
+        for (int i = nextItem; i < prefixEnd; i++)
+            items[i] = Integer.toUnsignedLong(buffer.getKeyHead(getIndex(i))) << indexBits | getIndex(i);
+        RadixSort.sortRange(items, nextItem, prefixEnd);
+    }
+
     private void prefetchItems() {
-        int count = Math.min(PREFETCH_COUNT, sortedCount - prefetchedCount);
+        int count = Math.min(PREFETCH_COUNT, prefixEnd - prefetchedCount);
         for (int i = 0; i < count; i++) prefetchedOffsets[i] = buffer.getKeyOffset(getIndex(prefetchedCount + i));
         prefetchedCount += count;
         byte[] bytes = buffer.getBytes();
@@ -119,16 +125,9 @@ final class KeySorter {
 
     /** Returns the key's bytes from {@code depth} on, padded with zeros, above {@link #LENGTH_BITS}. */
     private long readChunk(int index, int depth) {
-        byte[] bytes = buffer.getBytes();
-        int offset = buffer.getKeyOffset(index) + depth;
         int remainingLength = buffer.getKeyLength(index) - depth;
-        long chunk = 0;
-        if (remainingLength >= CHUNK_BYTES) {
-            chunk = Integer.toUnsignedLong((int) CHUNK.get(bytes, offset));
-        } else {
-            for (int i = 0; i < CHUNK_BYTES; i++)
-                chunk = chunk << 8 | (i < remainingLength ? Byte.toUnsignedInt(bytes[offset + i]) : 0);
-        }
+        long chunk = Integer.toUnsignedLong(
+                Keys.readPaddedInt(buffer.getBytes(), buffer.getKeyOffset(index) + depth, remainingLength));
         return chunk << LENGTH_BITS | Math.min(remainingLength, CHUNK_BYTES + 1);
     }
 

@@ -5,8 +5,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Compares keys that are ranges of arrays. */
+/** Compares and reads keys that are ranges of arrays. */
 final class Keys {
+    private static final VarHandle BIG_ENDIAN_INT =
+            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private Keys() {}
@@ -25,5 +27,14 @@ final class Keys {
     private static long compareTwoWords(byte[] left, int leftOffset, byte[] right, int rightOffset) {
         return ((long) WORD.get(left, leftOffset) ^ (long) WORD.get(right, rightOffset))
                 | ((long) WORD.get(left, leftOffset + Long.BYTES) ^ (long) WORD.get(right, rightOffset + Long.BYTES));
+    }
+
+    /** Returns the first four of {@code length} bytes as a big-endian number, padded with zeros. */
+    static int readPaddedInt(byte[] bytes, int offset, int length) {
+        if (length >= Integer.BYTES) return (int) BIG_ENDIAN_INT.get(bytes, offset);
+        int value = 0;
+        for (int i = 0; i < Integer.BYTES; i++)
+            value = value << 8 | (i < length ? Byte.toUnsignedInt(bytes[offset + i]) : 0);
+        return value;
     }
 }

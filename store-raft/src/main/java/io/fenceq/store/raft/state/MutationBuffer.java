@@ -25,7 +25,12 @@ final class MutationBuffer {
 
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int MAX_CHAIN_COUNT = 1 << 16;
-    private static final int EXPECTED_MUTATION_BYTES = 64;
+    private static final int INDEX_CHUNK_LENGTH = 128;
+    private static final int MIN_MUTATION_BYTES = 3;
+
+    /** Twice the size of a mutation's fields, hash and slots. */
+    private static final int EXPECTED_MUTATION_BYTES = 88;
+
     private static final int EXPECTED_KEY_END_BYTES = 18;
     private static final int MUTATIONS_PER_CHAIN = 8;
 
@@ -35,11 +40,16 @@ final class MutationBuffer {
     private static final int PREVIOUS_VERSION = 1;
 
     private static final int NEXT_VERSION = 2;
-    private static final int SHARD_AND_FIRST_KEY_BYTE = 3;
-    private static final int FIELD_COUNT = 4;
+    private static final int FLAGS_AND_PREFIX = 3;
+    private static final int KEY_HEAD = 4;
+    private static final int FIELD_COUNT = 5;
+
+    private static final int DELETE_FLAG = 1 << 24;
+    private static final int ARCHIVED_PUT_FLAG = 1 << 25;
 
     private final byte[] bytes;
     private final int[] fields;
+    private final long[] keyHashes;
     /** Open addressing, at most half full. A slot is 0, or the key's hash (high half) and its last index + 1. */
     private final long[] slots;
     /** For each chain of scanned keys, the index + 1 of the newest key's first mutation. Prefixes may share a chain. */
@@ -49,7 +59,6 @@ final class MutationBuffer {
     private long firstPosition;
     private int byteCount;
     private int mutationCount;
-    private int indexedCount;
 
     MutationBuffer(int byteCapacity) {
         this(byteCapacity, byteCapacity / EXPECTED_MUTATION_BYTES);
@@ -58,28 +67,10 @@ final class MutationBuffer {
     private MutationBuffer(int byteCapacity, int mutationCapacity) {
         bytes = new byte[byteCapacity];
         fields = new int[FIELD_COUNT * mutationCapacity];
+        keyHashes = new long[mutationCapacity];
         slots = new long[2 * mutationCapacity];
         chainHeads = new AtomicIntegerArray(
                 Math.min(MAX_CHAIN_COUNT, Integer.highestOneBit(Math.max(1, mutationCapacity / MUTATIONS_PER_CHAIN))));
-    }
-
-    /** Returns a buffer with the puts at {@code offsets} of {@code source}, which is visible at every position. */
-    static MutationBuffer copyPuts(int shard, byte[] source, int[] offsets) {
-        int[] distinctOffsets = Arrays.stream(offsets).sorted().distinct().toArray();
-        int byteCount = 0;
-        for (int offset : distinctOffsets) byteCount += MutationReader.getLengthAt(source, offset);
-        MutationBuffer copy = new MutationBuffer(byteCount, distinctOffsets.length);
-        copy.firstPosition = -distinctOffsets.length;
-        for (int offset : distinctOffsets) {
-            long keyHash = Hashes.hashKey(
-                    shard,
-                    source,
-                    MutationReader.getKeyOffsetAt(offset),
-                    MutationReader.getKeyLengthAt(source, offset));
-            copy.appendMutation(shard, source, offset, MutationReader.getLengthAt(source, offset), keyHash);
-        }
-        copy.indexNewMutations();
-        return copy;
     }
 
     /** Returns an empty buffer of {@code byteCapacity}: this one unless it has grown. No reader may still use it. */
@@ -92,7 +83,6 @@ final class MutationBuffer {
         scanIndex = new ScanIndex(this);
         byteCount = 0;
         mutationCount = 0;
-        indexedCount = 0;
         return this;
     }
 
@@ -113,52 +103,48 @@ final class MutationBuffer {
     }
 
     /**
-     * Returns the share of the capacity that remains after the reserved part. The buffer is full if it is not positive. That
-     * leaves 1/8 of the capacity for the last log entry, because a buffer can end only between entries.
+     * Returns the share of the capacity that remains. The buffer is full if it is not positive. That leaves 1/8 of the capacity
+     * for the last log entry, because a buffer can end only between entries.
      */
-    double getFreeFraction(int reservedBytes, int reservedCount) {
-        return 1
-                - Math.max(
-                        (byteCount + reservedBytes) / (bytes.length / 8.0 * 7),
-                        (mutationCount + reservedCount) / (getMutationCapacity() / 8.0 * 7));
+    double getFreeFraction() {
+        return 1 - Math.max(byteCount / (bytes.length / 8.0 * 7), mutationCount / (getMutationCapacity() / 8.0 * 7));
     }
 
-    /** Returns this buffer if a mutation of {@code length} bytes fits, and otherwise a larger copy. */
-    MutationBuffer ensureCapacity(int length) {
-        return length <= bytes.length - byteCount && mutationCount < getMutationCapacity() ? this : copyLarger(length);
-    }
+    /** Returns this buffer if {@code mutations} fit, and otherwise a larger copy. */
+    MutationBuffer ensureCapacity(Mutations mutations) {
+        int requiredBytes = Math.addExact(byteCount, mutations.getByteCount());
+        int maxCount = mutationCount + mutations.getByteCount() / MIN_MUTATION_BYTES;
+        if (requiredBytes <= bytes.length && maxCount <= getMutationCapacity()) return this;
+        int requiredCount = mutationCount;
+        for (MutationReader reader = mutations.createReader(); reader.readNext(); ) requiredCount++;
+        if (requiredBytes <= bytes.length && requiredCount <= getMutationCapacity()) return this;
 
-    /** Appends a mutation, for which {@link #ensureCapacity} has returned this buffer. */
-    void appendMutation(int shard, byte[] source, int offset, int length, long keyHash) {
-        System.arraycopy(source, offset, bytes, byteCount, length);
-        int index = mutationCount++;
-        fields[FIELD_COUNT * index + OFFSET] = byteCount;
-        fields[FIELD_COUNT * index + PREVIOUS_VERSION] = (int) keyHash;
-        fields[FIELD_COUNT * index + NEXT_VERSION] = NONE;
-        fields[FIELD_COUNT * index + SHARD_AND_FIRST_KEY_BYTE] =
-                shard << 8 | Byte.toUnsignedInt(source[MutationReader.getKeyOffsetAt(offset)]);
-        byteCount += length;
-    }
-
-    /** Adds the appended mutations to the hash index, which must precede the publication of their positions. */
-    void indexNewMutations() {
-        while (indexedCount < mutationCount) indexChunk(Math.min(mutationCount, indexedCount + PREFETCH_COUNT));
-    }
-
-    /** Loads the mutations {@code indexes[start]} to {@code indexes[end - 1]} into the CPU cache. */
-    void prefetchMutations(int[] indexes, int start, int end) {
-        int sum = 0;
-        for (int i = start; i < end; i++) {
-            int offset = getOffset(indexes[i]);
-            sum += bytes[offset] + bytes[Math.min(offset + EXPECTED_MUTATION_BYTES, bytes.length - 1)];
+        var copy = new MutationBuffer(
+                growCapacity(bytes.length, requiredBytes), growCapacity(getMutationCapacity(), requiredCount));
+        copy.firstPosition = firstPosition;
+        for (int index = 0; index < mutationCount; index++) {
+            int length = MutationReader.getLengthAt(bytes, getOffset(index));
+            copy.appendMutations(getShard(index), new Mutations(bytes, getOffset(index), length));
         }
-        Prefetches.consumeSum(sum);
+        return copy;
     }
 
-    /** Loads the hash slots of {@code keyHashes[start]} to {@code keyHashes[end - 1]} into the CPU cache. See {@link Prefetches}. */
-    int prefetchSlots(long[] keyHashes, int start, int end) {
+    /** Appends and indexes {@code mutations}, for which {@link #ensureCapacity} has returned this buffer. */
+    void appendMutations(int shard, Mutations mutations) {
+        // The source is in the CPU cache afterwards, whereas the stores of the copy are still waiting for memory.
+        mutations.copyTo(bytes, byteCount);
+        byte[] source = mutations.getArray();
+        int endOffset = mutations.getOffset() + mutations.getByteCount();
+        int firstIndex = mutationCount;
+        for (int offset = mutations.getOffset(); offset < endOffset; ) offset += addMutation(shard, source, offset);
+        for (int index = firstIndex; index < mutationCount; index += INDEX_CHUNK_LENGTH)
+            indexChunk(index, Math.min(mutationCount, index + INDEX_CHUNK_LENGTH));
+    }
+
+    /** Loads the hash slots of {@code hashes[start]} to {@code hashes[end - 1]} into the CPU cache. See {@link Prefetches}. */
+    int prefetchSlots(long[] hashes, int start, int end) {
         int sum = 0;
-        for (int i = start; i < end; i++) sum += (int) slots[getFirstSlot((int) keyHashes[i])];
+        for (int i = start; i < end; i++) sum += (int) slots[getFirstSlot((int) hashes[i])];
         return sum;
     }
 
@@ -171,8 +157,14 @@ final class MutationBuffer {
         }
     }
 
-    long hashKey(int index) {
-        return Hashes.hashKey(getShard(index), bytes, getKeyOffset(index), getKeyLength(index));
+    /** Returns the {@link Hashes#hashKey} of the mutation's key. */
+    long getKeyHash(int index) {
+        return keyHashes[index];
+    }
+
+    /** Returns the four bytes of the key after its first, in the order of the keys as an unsigned number, and padded with zeros. */
+    int getKeyHead(int index) {
+        return fields[FIELD_COUNT * index + KEY_HEAD];
     }
 
     /** Converts a published end position into a limit. A position after this buffer's end includes all of it. */
@@ -228,13 +220,12 @@ final class MutationBuffer {
     }
 
     boolean isDelete(int index) {
-        return MutationReader.isDeleteAt(bytes, getOffset(index));
+        return (fields[FIELD_COUNT * index + FLAGS_AND_PREFIX] & DELETE_FLAG) != 0;
     }
 
     /** Returns whether the mutation at {@code index} is a put that belongs in the archive. */
     boolean isArchivedPut(int index) {
-        return ArchivedKeys.isArchived((byte) getPrefix(index))
-                && MutationReader.getExpiryAt(bytes, getOffset(index)) != Mutations.NEVER_EXPIRES;
+        return (fields[FIELD_COUNT * index + FLAGS_AND_PREFIX] & ARCHIVED_PUT_FLAG) != 0;
     }
 
     RowFamily getFamily(int index) {
@@ -247,7 +238,7 @@ final class MutationBuffer {
 
     /** Returns {@code shard << 8 | firstKeyByte}, which orders like the first bytes of the stored key. */
     int getPrefix(int index) {
-        return fields[FIELD_COUNT * index + SHARD_AND_FIRST_KEY_BYTE];
+        return fields[FIELD_COUNT * index + FLAGS_AND_PREFIX] & (DELETE_FLAG - 1);
     }
 
     /** Returns the array that key and value offsets refer to. */
@@ -273,29 +264,28 @@ final class MutationBuffer {
         return scanIndex;
     }
 
-    private MutationBuffer copyLarger(int addedBytes) {
-        MutationBuffer copy = new MutationBuffer(
-                growCapacity(bytes.length, Math.addExact(byteCount, addedBytes)),
-                growCapacity(getMutationCapacity(), mutationCount + 1));
-        copy.firstPosition = firstPosition;
-        for (int index = 0; index < mutationCount; index++) {
-            int endOffset = index + 1 < mutationCount ? getOffset(index + 1) : byteCount;
-            copy.appendMutation(getShard(index), bytes, getOffset(index), endOffset - getOffset(index), hashKey(index));
-        }
-        copy.indexNewMutations();
-        return copy;
+    /** Records the mutation at {@code offset} of {@code source} as the next one in {@link #bytes}, and returns its length. */
+    private int addMutation(int shard, byte[] source, int offset) {
+        int keyOffset = MutationReader.getKeyOffsetAt(offset);
+        int keyLength = MutationReader.getKeyLengthAt(source, offset);
+        int flags = MutationReader.isDeleteAt(source, offset) ? DELETE_FLAG : 0;
+        if (ArchivedKeys.isArchived(source[keyOffset])
+                && MutationReader.getExpiryAt(source, offset) != Mutations.NEVER_EXPIRES) flags = ARCHIVED_PUT_FLAG;
+        int index = mutationCount++;
+        keyHashes[index] = Hashes.hashKey(shard, source, keyOffset, keyLength);
+        fields[FIELD_COUNT * index + OFFSET] = byteCount;
+        fields[FIELD_COUNT * index + NEXT_VERSION] = NONE;
+        fields[FIELD_COUNT * index + FLAGS_AND_PREFIX] = flags | shard << 8 | Byte.toUnsignedInt(source[keyOffset]);
+        fields[FIELD_COUNT * index + KEY_HEAD] = Keys.readPaddedInt(source, keyOffset + 1, keyLength - 1);
+        int length = MutationReader.getLengthAt(source, offset);
+        byteCount += length;
+        return length;
     }
 
-    /** Until a mutation is indexed, its PREVIOUS_VERSION field holds the hash of its key. */
-    private int getUnindexedHash(int index) {
-        return fields[FIELD_COUNT * index + PREVIOUS_VERSION];
-    }
-
-    private void indexChunk(int end) {
-        int sum = 0;
-        for (int index = indexedCount; index < end; index++) sum += (int) slots[getFirstSlot(getUnindexedHash(index))];
-        for (int index = indexedCount; index < end; index++) {
-            int hash = getUnindexedHash(index);
+    private void indexChunk(int start, int end) {
+        int sum = prefetchSlots(keyHashes, start, end);
+        for (int index = start; index < end; index++) {
+            int hash = (int) keyHashes[index];
             long content = slots[getFirstSlot(hash)];
             // A branch would be mispredicted for every other mutation, which discards the loads in progress.
             int matchMask = (int) ((((content >>> 32) ^ Integer.toUnsignedLong(hash)) - 1) >> 63);
@@ -303,17 +293,13 @@ final class MutationBuffer {
             sum += bytes[offset] + bytes[Math.min(offset + EXPECTED_KEY_END_BYTES, bytes.length - 1)];
         }
         Prefetches.consumeSum(sum);
-        for (int index = indexedCount; index < end; index++) indexMutation(index);
-        indexedCount = end;
+        for (int index = start; index < end; index++) indexMutation(index);
     }
 
     private void indexMutation(int index) {
-        int hash = getUnindexedHash(index);
-        int shard = getShard(index);
-        int keyOffset = getKeyOffset(index);
-        int keyLength = getKeyLength(index);
+        int hash = (int) keyHashes[index];
         int slot = getFirstSlot(hash);
-        while (slots[slot] != 0 && !isMatch(slots[slot], hash, shard, bytes, keyOffset, keyLength))
+        while (slots[slot] != 0 && !((int) (slots[slot] >>> 32) == hash && hasSameKey(slots[slot], index)))
             slot = getNextSlot(slot);
 
         int previous = (int) slots[slot] - 1;
@@ -326,6 +312,11 @@ final class MutationBuffer {
             chainHeads.setRelease(chain, index + 1);
         }
         SLOT.setRelease(slots, slot, (long) hash << 32 | (index + 1));
+    }
+
+    private boolean hasSameKey(long slotContent, int index) {
+        return isMatch(
+                slotContent, (int) keyHashes[index], getShard(index), bytes, getKeyOffset(index), getKeyLength(index));
     }
 
     private boolean isMatch(long slotContent, int hash, int shard, byte[] key, int keyOffset, int keyLength) {

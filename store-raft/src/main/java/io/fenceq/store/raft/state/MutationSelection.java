@@ -92,9 +92,8 @@ final class MutationSelection {
             chunkIndexes[chunkLength] = endIndex;
             chunkLength += buffer.isLastVersion(endIndex, versionLimit) ? 1 : 0;
         }
-        buffer.prefetchMutations(chunkIndexes, 0, chunkLength);
         for (int i = 0; i < chunkLength; i++) {
-            chunkHashes[i] = buffer.hashKey(chunkIndexes[i]);
+            chunkHashes[i] = buffer.getKeyHash(chunkIndexes[i]);
             chunkFilters[i] = getFilter(chunkIndexes[i]);
         }
         int sum = 0;

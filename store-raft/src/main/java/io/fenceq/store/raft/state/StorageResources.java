@@ -30,10 +30,12 @@ public final class StorageResources implements AutoCloseable {
 
     private static final long MIN_BUDGET_BYTES_PER_GROUP = 1 << 20;
     /** Bounds the time for which one buffer occupies the writer thread. */
-    private static final int MAX_BUFFER_BYTES = 64 << 20;
+    private static final int MAX_BUFFER_BYTES = 85 << 20;
+
+    private static final int MAX_MEMTABLE_BYTES = 128 << 20;
 
     private static final int MIN_BUFFER_COUNT = 3;
-    private static final int MAX_BUFFER_COUNT = 8;
+    private static final int MAX_BUFFER_COUNT = 6;
 
     /** The part of a large heap that mutation buffers leave to log entries and garbage. */
     private static final long RESERVED_HEAP_BYTES = 704 << 20;
@@ -79,9 +81,9 @@ public final class StorageResources implements AutoCloseable {
         groupBudgetBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory()) * 2 / groupCount;
         long heapBytes = Runtime.getRuntime().maxMemory();
         long bufferHeapBytes = Math.max(heapBytes / 8 * 3, heapBytes - RESERVED_HEAP_BYTES) / groupCount;
-        // A buffer with its index is 3/2 of its capacity, and the young rows take as much as one more.
+        // A buffer with its index is 3/2 of its capacity.
         maxBufferCount = (int)
-                Math.max(MIN_BUFFER_COUNT, Math.min(MAX_BUFFER_COUNT, bufferHeapBytes * 2 / 3 / getBufferBytes()) - 1);
+                Math.max(MIN_BUFFER_COUNT, Math.min(MAX_BUFFER_COUNT, bufferHeapBytes * 2 / 3 / getBufferBytes()));
         long readBytes = cacheBytes > 0 ? cacheBytes : memoryBudgetBytes / 32 * 11;
         // Network buffers share the limit on direct memory, which by default equals that on the heap.
         long filterBytes = Math.min(readBytes / 11 * 7, PlatformDependent.maxDirectMemory() / 16 * 7);
@@ -102,7 +104,12 @@ public final class StorageResources implements AutoCloseable {
 
     /** Returns the capacity for encoded mutations of each {@link MutationBuffer}. */
     int getBufferBytes() {
-        return (int) Math.min(MAX_BUFFER_BYTES, groupBudgetBytes / 32);
+        return (int) Math.min(MAX_BUFFER_BYTES, groupBudgetBytes / 24);
+    }
+
+    /** Returns the size at which RocksDB flushes a memtable. */
+    long getMemtableBytes() {
+        return Math.min(MAX_MEMTABLE_BYTES, groupBudgetBytes / 16);
     }
 
     /** Returns the limit on a group's {@link MutationBuffer}s, which is at least 3. */

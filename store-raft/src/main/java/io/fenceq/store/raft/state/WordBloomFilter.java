@@ -63,7 +63,7 @@ final class WordBloomFilter {
         return Long.BYTES * (int) (((hash >>> 32) * wordCount) >>> 32);
     }
 
-    static long getMask(long hash) {
+    private static long getMask(long hash) {
         long mask = 0;
         for (int i = 0; i < BITS_PER_HASH; i++) mask |= 1L << (hash >>> (6 * i));
         return mask;

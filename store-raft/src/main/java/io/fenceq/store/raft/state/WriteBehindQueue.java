@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.state;
 
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Mutations;
 import io.fenceq.store.raft.consensus.StatePosition;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,7 +25,7 @@ import org.rocksdb.RocksDBException;
  * The {@link MutationBuffer}s of a group, and the order in which they reach the database.
  *
  * <p>The apply thread appends to the active buffer and queues ranges of it. The writer thread writes a range after {@link
- * #WRITE_DELAY}, or earlier if its buffer is needed again or the log has grown by the size of all buffers, and omits each mutation that a later one has replaced by then.
+ * #WRITE_DELAY}, or earlier if its buffer is needed again, and omits each mutation that a later one has replaced by then.
  * A row that lives for less than that time therefore never reaches the database. See {@link Metadata} for what this
  * means after a restart.
  */
@@ -54,10 +55,6 @@ final class WriteBehindQueue {
     private final ApplyPacer pacer = new ApplyPacer();
     private MutationBuffer activeBuffer;
     private int queuedMutationCount;
-    private long appliedBytes;
-    private long lastOverdueIndex = -1;
-    private int reservedBytes;
-    private int reservedCount;
     private CompletableFuture<MutationBuffer> spareBuffer;
 
     /** The last finished entry with mutations, and the position after them. */
@@ -69,7 +66,6 @@ final class WriteBehindQueue {
             int fromIndex,
             int limit,
             long appliedIndex,
-            long appliedBytes,
             Map<Integer, LeaseRecord> changedLeases,
             CompletableFuture<Void> written) {}
 
@@ -110,48 +106,15 @@ final class WriteBehindQueue {
                 "apply_stall_millis_total", Duration.ofNanos(stallNanos.sum()).toMillis());
     }
 
-    /** Appends the mutation at {@code offset} of {@code source}. {@code keyHash} is from {@link Hashes#hashKey}. */
-    void appendMutation(int shard, byte[] source, int offset, int length, long keyHash) {
-        MutationBuffer buffer = activeBuffer.ensureCapacity(length);
+    /** Makes {@code mutations} searchable, and returns the position after them. */
+    long appendMutations(int shard, Mutations mutations) {
+        MutationBuffer buffer = activeBuffer.ensureCapacity(mutations);
         if (buffer != activeBuffer) {
             activeBuffer = buffer;
             updateReadableBuffers(buffers -> prependBuffer(buffer, buffers.subList(1, buffers.size())));
         }
-        buffer.appendMutation(shard, source, offset, length, keyHash);
-    }
-
-    /** Sets what the active buffer must still take before it ends. */
-    void reserveCapacity(int byteCount, int mutationCount) {
-        reservedBytes = byteCount;
-        reservedCount = mutationCount;
-    }
-
-    /** Counts the bytes of a commit's mutations, whether or not they were appended. */
-    void recordAppliedBytes(int byteCount) {
-        appliedBytes += byteCount;
-    }
-
-    /** Call it between entries. The log is kept until a range is written, so this bounds its size and the time of a replay. */
-    void writeOverdueRange() {
-        Range oldest = queuedRanges.peek();
-        if (oldest != null
-                && appliedBytes - oldest.appliedBytes() > (long) (maxBufferCount - 1) * bufferBytes
-                && oldest.appliedIndex() > lastOverdueIndex) {
-            lastOverdueIndex = oldest.appliedIndex();
-            var unused = writeRangesUpTo(lastOverdueIndex); // A failure is recorded in tasks.
-        }
-    }
-
-    /** The database has the net effect of the mutations before the result. */
-    long getFirstReadablePosition() {
-        List<MutationBuffer> buffers = getReadableBuffers();
-        return buffers.get(buffers.size() - 1).getFirstPosition();
-    }
-
-    /** Makes the appended mutations searchable, and returns the position after them. */
-    long indexNewMutations() {
-        activeBuffer.indexNewMutations();
-        return activeBuffer.getEndPosition();
+        buffer.appendMutations(shard, mutations);
+        return buffer.getEndPosition();
     }
 
     /** Call it once every new read sees the entry, which may then replace older mutations. */
@@ -165,15 +128,14 @@ final class WriteBehindQueue {
     }
 
     boolean isActiveBufferFull() {
-        return activeBuffer.getFreeFraction(reservedBytes, reservedCount) <= 0;
+        return activeBuffer.getFreeFraction() <= 0;
     }
 
     /** Queues the mutations since the previous call, between two entries. The future completes once they are written. */
     CompletableFuture<Void> queueRange(long appliedIndex, Map<Integer, LeaseRecord> changedLeases) {
         int limit = activeBuffer.getMutationCount();
         CompletableFuture<Void> written = new CompletableFuture<>();
-        queuedRanges.add(new Range(
-                activeBuffer, queuedMutationCount, limit, appliedIndex, appliedBytes, changedLeases, written));
+        queuedRanges.add(new Range(activeBuffer, queuedMutationCount, limit, appliedIndex, changedLeases, written));
         queuedMutationCount = limit;
         Executor timer = CompletableFuture.delayedExecutor(WRITE_DELAY.toNanos(), TimeUnit.NANOSECONDS, Runnable::run);
         timer.execute(() -> {
@@ -205,8 +167,7 @@ final class WriteBehindQueue {
     void paceEntry() {
         if (hasSpareBuffer()) return;
         long startNanos = System.nanoTime();
-        long delayNanos =
-                pacer.computeDelayNanos(activeBuffer.getFreeFraction(reservedBytes, reservedCount), startNanos);
+        long delayNanos = pacer.computeDelayNanos(activeBuffer.getFreeFraction(), startNanos);
         if (delayNanos == 0) return;
         spareBuffer
                 .copy()

@@ -93,12 +93,9 @@ final class ExpirySweeperTest {
         Mutations.Builder mutations = new Mutations.Builder();
         MutationBuffer buffer = new MutationBuffer(1 << 16);
         for (int row = 0; row < rowCount; row++) {
-            byte[] key = createKey(row);
-            mutations.put(key, new byte[1], expiresAtMillis);
-            byte[] put = mutations.build().getEncoded();
-            buffer.appendMutation(shard, put, 0, put.length, Hashes.hashKey(shard, key, 0, key.length));
+            mutations.put(createKey(row), new byte[1], expiresAtMillis);
         }
-        buffer.indexNewMutations();
+        buffer.appendMutations(shard, mutations.build());
         leases.put(shard, new LeaseRecord(1, 1, 1, "owner", 1, 1, SHARD_TIME_MILLIS));
         new NetEffectWriter(database)
                 .writeRange(

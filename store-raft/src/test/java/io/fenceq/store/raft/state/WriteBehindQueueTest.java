@@ -74,8 +74,7 @@ final class WriteBehindQueueTest {
             Thread.sleep(500);
             Mutations.Builder mutations = new Mutations.Builder();
             mutations.put(createKey(1), new byte[resources.getBufferBytes() * 3 / 4], NEVER_EXPIRES);
-            byte[] put = mutations.build().getEncoded();
-            queue.appendMutation(SHARD, put, 0, put.length, /* keyHash= */ 1);
+            queue.appendMutations(SHARD, mutations.build());
 
             queue.paceEntry();
 
@@ -83,26 +82,6 @@ final class WriteBehindQueueTest {
             queue.addStatistics(statistics);
             assertFalse(queue.isActiveBufferFull());
             assertTrue(statistics.get("apply_stall_millis_total") > 0);
-        }
-    }
-
-    @Test
-    void writesARangeOnceTheLogHasGrownByTheSizeOfTheBuffers() throws Exception {
-        try (var resources = new StorageResources(SMALL_BUDGET_BYTES, 1, directory);
-                RowDatabase database = new StateDirectory(directory.resolve("state")).openDatabase(resources)) {
-            Thread applyThread = Thread.currentThread();
-            // Drops the task of the timer.
-            WriteBehindQueue queue = createQueue(database, resources, task -> {
-                if (Thread.currentThread().equals(applyThread)) task.run();
-            });
-            CompletableFuture<Void> written = queue.queueRange(1, Map.of());
-            queue.recordAppliedBytes(resources.getBufferBytes());
-            queue.writeOverdueRange();
-            assertFalse(written.isDone());
-
-            queue.recordAppliedBytes(resources.getMaxBufferCount() * resources.getBufferBytes());
-            queue.writeOverdueRange();
-            assertTrue(written.isDone());
         }
     }
 

@@ -58,7 +58,9 @@ public final class AdmissionControl {
         if (abandonedEnqueueIds.size() > context.options.maxPendingEnqueues()) abandonedEnqueueIds.removeFirstLong();
     }
 
-    boolean isAbandoned(ShardCall enqueue) {
+    boolean isFirstAbandoned(EnqueueFlow flow) {
+if (abandonedEnqueueIds.isEmpty()) return false;
+ShardCall enqueue = flow.getFirst().call;
         return abandonedEnqueueIds.contains(getEnqueueId(enqueue.id, enqueue.callId));
     }
 

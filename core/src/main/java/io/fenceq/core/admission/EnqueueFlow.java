@@ -28,7 +28,12 @@ final class EnqueueFlow extends Flow {
 
     private final ArrayDeque<Enqueue> enqueues = new ArrayDeque<>(2);
     private int waitingCost;
-    private boolean hasLargeTasks;
+    
+// Copies from the first enqueue, so that a check of the flow reads no other object.
+private long firstArrivalNanos;
+private long firstTimeoutNanos;
+
+private boolean hasLargeTasks;
     private boolean hasRefusals;
     private long firstRefusalNanos;
     private long lastRefusalNanos;
@@ -39,17 +44,17 @@ final class EnqueueFlow extends Flow {
 
     @Override
     boolean isEmpty() {
-        return enqueues.isEmpty();
-    }
+        return waitingCost == 0;
+}
 
-    @Override
-    boolean isBulk() {
+@Override
+boolean isBulk() {
         return isBulk;
     }
 
     /** Returns whether the flow can be removed. */
     boolean isIdle() {
-        return enqueues.isEmpty() && !hasRefusals;
+        return isEmpty() && !hasRefusals;
     }
 
     boolean shouldBeBulk() {
@@ -65,7 +70,7 @@ final class EnqueueFlow extends Flow {
     }
 
     boolean hasLongWait(long nowNanos) {
-        return !isEmpty() && nowNanos - getFirst().arrivalNanos >= CONTENDED_WAIT_NANOS;
+        return !isEmpty() && nowNanos - firstArrivalNanos >= CONTENDED_WAIT_NANOS;
     }
 
     int getWaitingCost() {
@@ -81,7 +86,8 @@ final class EnqueueFlow extends Flow {
     }
 
     void add(Enqueue enqueue) {
-        enqueues.add(enqueue);
+        if (isEmpty()) setFirst(enqueue);
+enqueues.add(enqueue);
         waitingCost += enqueue.cost;
         hasLargeTasks = enqueue.hasLargeTasks();
     }
@@ -89,6 +95,7 @@ final class EnqueueFlow extends Flow {
     Enqueue removeFirst() {
         Enqueue enqueue = enqueues.remove();
         waitingCost -= enqueue.cost;
+if (!isEmpty()) setFirst(getFirst());
         return enqueue;
     }
 
@@ -97,10 +104,13 @@ final class EnqueueFlow extends Flow {
         long maxWaitNanos = MAX_WAIT_NANOS;
         if (isOverloadLasting) maxWaitNanos = hasRefusals ? OVERLOADED_WAIT_NANOS : CONTENDED_WAIT_NANOS;
         if (hasStandingQueue) maxWaitNanos = Math.min(maxWaitNanos, STANDING_QUEUE_WAIT_NANOS);
-        Enqueue first = enqueues.element();
-        return nowNanos - first.arrivalNanos
-                >= Math.min(maxWaitNanos, Enqueues.getTimeoutNanos(first.call.timeoutMillis));
-    }
+        return nowNanos - firstArrivalNanos >= Math.min(maxWaitNanos, firstTimeoutNanos);
+}
+
+private void setFirst(Enqueue enqueue) {
+firstArrivalNanos = enqueue.arrivalNanos;
+firstTimeoutNanos = Enqueues.getTimeoutNanos(enqueue.call.timeoutMillis);
+}
 
     void recordRefusal(long nowNanos) {
         if (!hasRefusals) firstRefusalNanos = nowNanos;

@@ -1,5 +1,6 @@
 package io.fenceq.core.admission;
 
+import java.util.Iterator;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -85,7 +86,11 @@ public final class WorkScheduler {
     private int waitingQueueCount;
     private int contendedCheckCount;
     private boolean hasRefusals;
-    private boolean isOverloadLasting;
+    
+/** Whether a flow has recorded a refusal since the last check. */
+private boolean hasUncheckedRefusal;
+
+private boolean isOverloadLasting;
 
     WorkScheduler(Context context, AdmissionControl owner) {
         this.context = context;
@@ -123,7 +128,7 @@ public final class WorkScheduler {
                 && !windows.isWithholdingAll()) {
             floodDetector.recordSample(enqueue.cost);
         }
-        if (call.isOverGatewayShare) flow.recordRefusal(nowNanos);
+        if (call.isOverGatewayShare) recordRefusal(flow);
         if (!owner.hasWaitingCapacity(isAmongLongest(flow))) {
             refuseEnqueue(flow, enqueue);
             return;
@@ -274,18 +279,23 @@ public final class WorkScheduler {
         boolean hasStandingQueue = contendedCheckCount >= STANDING_QUEUE_CHECK_COUNT;
         while (!flow.isEmpty()
                 && (flow.isFirstExpired(context.getNanos(), isOverloadLasting, hasStandingQueue)
-                        || owner.isAbandoned(flow.getFirst().call))) {
+                        || owner.isFirstAbandoned(flow))) {
             refuseEnqueue(flow, removeFirstEnqueue(flow));
         }
     }
 
     private void refuseEnqueue(EnqueueFlow flow, Enqueue enqueue) {
-        flow.recordRefusal(context.getNanos());
+        recordRefusal(flow);
         context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
         enqueue.call.answer(ShardResponse.newBuilder().setIsQueueThrottled(true).setResponse(refusal));
     }
 
-    /** Returns whether {@code flow} has at least three quarters of the mean waiting cost. */
+    private void recordRefusal(EnqueueFlow flow) {
+flow.recordRefusal(context.getNanos());
+hasUncheckedRefusal = true;
+}
+
+/** Returns whether {@code flow} has at least three quarters of the mean waiting cost. */
     private boolean isAmongLongest(EnqueueFlow flow) {
         return !flow.isEmpty() && 4L * flow.getWaitingCost() * waitingQueueCount >= 3L * waitingCost;
     }
@@ -306,7 +316,7 @@ public final class WorkScheduler {
      * one without such an arrival would be served in full from then on, so it counts as refused too.
      */
     private void shareFirstRefusals(Collection<EnqueueFlow> flows, long nowNanos) {
-        if (hasRefusals || flows.stream().noneMatch(EnqueueFlow::hasRefusals)) return;
+        if (hasRefusals || !hasUncheckedRefusal) return;
         for (EnqueueFlow flow : flows) {
             boolean isDominant = isAmongLongest(flow) && flow.getWaitingCost() >= waitingCost / DOMINANT_SHARE_DIVISOR;
             if (isDominant && !flow.hasRefusals()) flow.recordRefusal(nowNanos);
@@ -317,19 +327,27 @@ public final class WorkScheduler {
         long nowNanos = context.getNanos();
         Collection<EnqueueFlow> flows = enqueueFlowsByQueueId.values();
         shareFirstRefusals(flows, nowNanos);
-        for (EnqueueFlow flow : flows) {
-            refuseExpiredEnqueues(flow);
-            flow.forgetOldRefusals(nowNanos);
-            classifyFlow(flow);
-        }
-        flows.removeIf(EnqueueFlow::isIdle);
-        hasRefusals = flows.stream().anyMatch(EnqueueFlow::hasRefusals);
-        // While the store is stalled, every queue demands more than it gets.
+hasRefusals = false;
+boolean hasLongWait = false;
+boolean hasLastingRefusals = false;
+// One pass, because an overload has tens of thousands of flows, and each visit is a cache miss.
+for (Iterator<EnqueueFlow> iterator = flows.iterator(); iterator.hasNext(); ) {
+EnqueueFlow flow = iterator.next();
+refuseExpiredEnqueues(flow);
+flow.forgetOldRefusals(nowNanos);
+classifyFlow(flow);
+if (flow.isIdle()) iterator.remove();
+hasRefusals |= flow.hasRefusals();
+hasLongWait |= flow.hasLongWait(nowNanos);
+hasLastingRefusals |= flow.hasLastingRefusals();
+}
+        hasUncheckedRefusal = false;
+// While the store is stalled, every queue demands more than it gets.
         if (windows.isStalled()) floodDetector.startPeriod(nowNanos);
         else if (windows.isWithholdingAll()) floodDetector.skipInterval(CHECK_INTERVAL_NANOS, nowNanos);
-        floodDetector.updateState(nowNanos, hasRefusals, flows.stream().anyMatch(flow -> flow.hasLongWait(nowNanos)));
+        floodDetector.updateState(nowNanos, hasRefusals, hasLongWait);
         windows.setCatchingUp(hasRefusals && !floodDetector.isFlooded());
-        isOverloadLasting = floodDetector.isFlooded() || flows.stream().anyMatch(EnqueueFlow::hasLastingRefusals);
+        isOverloadLasting = floodDetector.isFlooded() || hasLastingRefusals;
         contendedCheckCount = isOverloadLasting && !regularEnqueues.isEmpty() ? contendedCheckCount + 1 : 0;
         if (!floodDetector.isFlooded()) floodedShards.clear();
         if (!flows.isEmpty()) checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);

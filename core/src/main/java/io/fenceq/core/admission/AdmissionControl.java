@@ -59,8 +59,8 @@ public final class AdmissionControl {
     }
 
     boolean isFirstAbandoned(EnqueueFlow flow) {
-if (abandonedEnqueueIds.isEmpty()) return false;
-ShardCall enqueue = flow.getFirst().call;
+        if (abandonedEnqueueIds.isEmpty()) return false;
+        ShardCall enqueue = flow.getFirst().call;
         return abandonedEnqueueIds.contains(getEnqueueId(enqueue.id, enqueue.callId));
     }
 

@@ -28,12 +28,12 @@ final class EnqueueFlow extends Flow {
 
     private final ArrayDeque<Enqueue> enqueues = new ArrayDeque<>(2);
     private int waitingCost;
-    
-// Copies from the first enqueue, so that a check of the flow reads no other object.
-private long firstArrivalNanos;
-private long firstTimeoutNanos;
 
-private boolean hasLargeTasks;
+    // Copies from the first enqueue, so that a check of the flow reads no other object.
+    private long firstArrivalNanos;
+    private long firstTimeoutNanos;
+
+    private boolean hasLargeTasks;
     private boolean hasRefusals;
     private long firstRefusalNanos;
     private long lastRefusalNanos;
@@ -45,10 +45,10 @@ private boolean hasLargeTasks;
     @Override
     boolean isEmpty() {
         return waitingCost == 0;
-}
+    }
 
-@Override
-boolean isBulk() {
+    @Override
+    boolean isBulk() {
         return isBulk;
     }
 
@@ -87,7 +87,7 @@ boolean isBulk() {
 
     void add(Enqueue enqueue) {
         if (isEmpty()) setFirst(enqueue);
-enqueues.add(enqueue);
+        enqueues.add(enqueue);
         waitingCost += enqueue.cost;
         hasLargeTasks = enqueue.hasLargeTasks();
     }
@@ -95,7 +95,7 @@ enqueues.add(enqueue);
     Enqueue removeFirst() {
         Enqueue enqueue = enqueues.remove();
         waitingCost -= enqueue.cost;
-if (!isEmpty()) setFirst(getFirst());
+        if (!isEmpty()) setFirst(getFirst());
         return enqueue;
     }
 
@@ -105,12 +105,12 @@ if (!isEmpty()) setFirst(getFirst());
         if (isOverloadLasting) maxWaitNanos = hasRefusals ? OVERLOADED_WAIT_NANOS : CONTENDED_WAIT_NANOS;
         if (hasStandingQueue) maxWaitNanos = Math.min(maxWaitNanos, STANDING_QUEUE_WAIT_NANOS);
         return nowNanos - firstArrivalNanos >= Math.min(maxWaitNanos, firstTimeoutNanos);
-}
+    }
 
-private void setFirst(Enqueue enqueue) {
-firstArrivalNanos = enqueue.arrivalNanos;
-firstTimeoutNanos = Enqueues.getTimeoutNanos(enqueue.call.timeoutMillis);
-}
+    private void setFirst(Enqueue enqueue) {
+        firstArrivalNanos = enqueue.arrivalNanos;
+        firstTimeoutNanos = Enqueues.getTimeoutNanos(enqueue.call.timeoutMillis);
+    }
 
     void recordRefusal(long nowNanos) {
         if (!hasRefusals) firstRefusalNanos = nowNanos;

@@ -1,6 +1,5 @@
 package io.fenceq.core.admission;
 
-import java.util.Iterator;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -86,11 +86,11 @@ public final class WorkScheduler {
     private int waitingQueueCount;
     private int contendedCheckCount;
     private boolean hasRefusals;
-    
-/** Whether a flow has recorded a refusal since the last check. */
-private boolean hasUncheckedRefusal;
 
-private boolean isOverloadLasting;
+    /** Whether a flow has recorded a refusal since the last check. */
+    private boolean hasUncheckedRefusal;
+
+    private boolean isOverloadLasting;
 
     WorkScheduler(Context context, AdmissionControl owner) {
         this.context = context;
@@ -291,11 +291,11 @@ private boolean isOverloadLasting;
     }
 
     private void recordRefusal(EnqueueFlow flow) {
-flow.recordRefusal(context.getNanos());
-hasUncheckedRefusal = true;
-}
+        flow.recordRefusal(context.getNanos());
+        hasUncheckedRefusal = true;
+    }
 
-/** Returns whether {@code flow} has at least three quarters of the mean waiting cost. */
+    /** Returns whether {@code flow} has at least three quarters of the mean waiting cost. */
     private boolean isAmongLongest(EnqueueFlow flow) {
         return !flow.isEmpty() && 4L * flow.getWaitingCost() * waitingQueueCount >= 3L * waitingCost;
     }
@@ -327,22 +327,22 @@ hasUncheckedRefusal = true;
         long nowNanos = context.getNanos();
         Collection<EnqueueFlow> flows = enqueueFlowsByQueueId.values();
         shareFirstRefusals(flows, nowNanos);
-hasRefusals = false;
-boolean hasLongWait = false;
-boolean hasLastingRefusals = false;
-// One pass, because an overload has tens of thousands of flows, and each visit is a cache miss.
-for (Iterator<EnqueueFlow> iterator = flows.iterator(); iterator.hasNext(); ) {
-EnqueueFlow flow = iterator.next();
-refuseExpiredEnqueues(flow);
-flow.forgetOldRefusals(nowNanos);
-classifyFlow(flow);
-if (flow.isIdle()) iterator.remove();
-hasRefusals |= flow.hasRefusals();
-hasLongWait |= flow.hasLongWait(nowNanos);
-hasLastingRefusals |= flow.hasLastingRefusals();
-}
+        hasRefusals = false;
+        boolean hasLongWait = false;
+        boolean hasLastingRefusals = false;
+        // One pass, because an overload has tens of thousands of flows, and each visit is a cache miss.
+        for (Iterator<EnqueueFlow> iterator = flows.iterator(); iterator.hasNext(); ) {
+            EnqueueFlow flow = iterator.next();
+            refuseExpiredEnqueues(flow);
+            flow.forgetOldRefusals(nowNanos);
+            classifyFlow(flow);
+            if (flow.isIdle()) iterator.remove();
+            hasRefusals |= flow.hasRefusals();
+            hasLongWait |= flow.hasLongWait(nowNanos);
+            hasLastingRefusals |= flow.hasLastingRefusals();
+        }
         hasUncheckedRefusal = false;
-// While the store is stalled, every queue demands more than it gets.
+        // While the store is stalled, every queue demands more than it gets.
         if (windows.isStalled()) floodDetector.startPeriod(nowNanos);
         else if (windows.isWithholdingAll()) floodDetector.skipInterval(CHECK_INTERVAL_NANOS, nowNanos);
         floodDetector.updateState(nowNanos, hasRefusals, hasLongWait);

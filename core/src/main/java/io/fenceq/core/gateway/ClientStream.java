@@ -162,6 +162,10 @@ final class ClientStream implements SessionStream, ClientListener {
         gateway.removeStream(this);
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     void sendGoAway() {
         if (isGoingAway) return;
         isGoingAway = true;

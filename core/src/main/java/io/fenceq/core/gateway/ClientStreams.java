@@ -64,7 +64,7 @@ final class ClientStreams {
     private void sendDueGoAways() {
         while (!undrainedStreams.isEmpty() && nextGoAwayNanos <= router.context.getNanos()) {
             ClientStream stream = undrainedStreams.remove();
-            if (!streams.contains(stream)) continue;
+            if (stream.isClosed()) continue;
             stream.sendGoAway();
             nextGoAwayNanos += goAwayIntervalNanos;
         }
@@ -87,7 +87,7 @@ final class ClientStreams {
         do {
             for (int count = 0; count < STREAMS_PER_BATCH && !uncheckedStreams.isEmpty(); count++) {
                 ClientStream stream = uncheckedStreams.remove();
-                if (streams.contains(stream)) stream.checkLiveness();
+                if (!stream.isClosed()) stream.checkLiveness();
             }
             nextBatchNanos += batchIntervalNanos;
         } while (!uncheckedStreams.isEmpty() && nextBatchNanos <= nowNanos);

@@ -2,6 +2,7 @@ package io.fenceq.client;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.client.connection.EventLoopThread;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,7 @@ final class BlockingCalls {
 
     static void checkMayBlock() {
         checkState(
-                !ClientResources.isEventLoopThread(),
+                !EventLoopThread.isCurrent(),
                 "a blocking call on the client's event loop would deadlock; use the asynchronous form");
     }
 

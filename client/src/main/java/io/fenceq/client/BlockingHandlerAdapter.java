@@ -16,19 +16,21 @@ final class BlockingHandlerAdapter implements AsyncTaskHandler {
         private static final long serialVersionUID = 1;
     }
 
-    private static final ThreadLocal<FenceqClient> CURRENT_CLIENT = new ThreadLocal<>();
+    private static final ThreadLocal<Object> CURRENT_CLIENT = new ThreadLocal<>();
 
-    private final FenceqClient client;
+    /** Identifies the client that has started the worker. */
+    private final Object client;
+
     private final TaskHandler handler;
     private final Executor executor;
 
-    BlockingHandlerAdapter(FenceqClient client, TaskHandler handler, Executor executor) {
+    BlockingHandlerAdapter(Object client, TaskHandler handler, Executor executor) {
         this.client = client;
         this.handler = handler;
         this.executor = executor;
     }
 
-    static boolean isInHandler(FenceqClient client) {
+    static boolean isInHandler(Object client) {
         return client.equals(CURRENT_CLIENT.get());
     }
 

@@ -2,6 +2,8 @@ package io.fenceq.client;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.client.connection.ClientEnvironment;
+import io.fenceq.client.connection.EventLoopThread;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +59,7 @@ final class CallInbox {
 
     private void awaitCapacity() {
         boolean isInterrupted = false;
-        while (actions.size() >= MAX_ACTIONS && !ClientResources.isEventLoopThread()) {
+        while (actions.size() >= MAX_ACTIONS && !EventLoopThread.isCurrent()) {
             try {
                 lock.wait();
             } catch (InterruptedException exception) {

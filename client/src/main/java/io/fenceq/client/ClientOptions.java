@@ -3,7 +3,8 @@ package io.fenceq.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
-import io.fenceq.protocol.v1.BrokerIdentity;
+import io.fenceq.client.connection.ConnectionSettings;
+import io.fenceq.client.producer.ProducerSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -100,13 +101,12 @@ public final class ClientOptions {
         return copyWith(copy -> copy.maxPendingBytes = maxPendingBytes);
     }
 
-    List<String> getAddresses() {
-        return addresses;
+    ConnectionSettings toConnectionSettings() {
+        return new ConnectionSettings(addresses, preferredAddress, usesDirectRouting, security.exposesToken());
     }
 
-    @Nullable
-    String getPreferredAddress() {
-        return preferredAddress;
+    ProducerSettings toProducerSettings() {
+        return new ProducerSettings(toConnectionSettings(), callTimeout.toMillis(), maxPendingCalls, maxPendingBytes);
     }
 
     @Nullable
@@ -118,28 +118,8 @@ public final class ClientOptions {
         return security;
     }
 
-    boolean usesDirectRouting() {
-        return usesDirectRouting;
-    }
-
     int getWorkersPerConnection() {
         return workersPerConnection;
-    }
-
-    boolean allowsHint(BrokerIdentity broker) {
-        return !security.exposesToken() || addresses.contains(broker.getAddress());
-    }
-
-    Duration getCallTimeout() {
-        return callTimeout;
-    }
-
-    int getMaxPendingCalls() {
-        return maxPendingCalls;
-    }
-
-    long getMaxPendingBytes() {
-        return maxPendingBytes;
     }
 
     private ClientOptions copyWith(Consumer<ClientOptions> change) {

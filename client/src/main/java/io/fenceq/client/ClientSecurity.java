@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import io.fenceq.client.connection.ChannelSecurity;
 import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
@@ -106,11 +107,15 @@ public final class ClientSecurity {
         return tls == null && tokenSupplier != null;
     }
 
-    NettyChannelBuilder configureChannel(NettyChannelBuilder builder) {
+    ChannelSecurity toChannelSecurity() {
+        return new ChannelSecurity(this::configureChannel, this::createMetadata);
+    }
+
+    private NettyChannelBuilder configureChannel(NettyChannelBuilder builder) {
         return tls == null ? builder.usePlaintext() : builder.sslContext(tls.grpcContext());
     }
 
-    Metadata createMetadata() {
+    private Metadata createMetadata() {
         Metadata metadata = new Metadata();
         getHttpHeaders()
                 .forEach((name, value) -> metadata.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), value));

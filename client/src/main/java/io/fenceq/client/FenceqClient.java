@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.client.connection.ClientEnvironment;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
@@ -45,7 +47,7 @@ public final class FenceqClient implements AutoCloseable {
         this.resources = Objects.requireNonNullElseGet(options.getResources(), () -> ClientResources.create(1));
         ClientEnvironment environment =
                 resources.createEnvironment(options.getSecurity(), /* sharesConnections= */ false);
-        this.producer = new Producer(environment, options);
+        this.producer = ClientAssembly.createProducer(environment, options);
         this.inbox = new CallInbox(environment);
     }
 
@@ -192,7 +194,7 @@ public final class FenceqClient implements AutoCloseable {
         if (startedWorkerCount++ % groupSize == 0)
             workerEnvironment = resources.createEnvironment(options.getSecurity(), groupSize > 1);
         ClientEnvironment environment = requireNonNull(workerEnvironment);
-        var session = new WorkerSession(environment, options, queues, workerOptions, handler);
+        var session = ClientAssembly.createWorkerSession(environment, options, queues, workerOptions, handler);
         var worker = new Worker(environment, session);
         workers.add(worker);
         var unused = session.whenTerminated().whenComplete((result, refusal) -> workers.remove(worker));

@@ -1,6 +1,8 @@
 package io.fenceq.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.client.connection.ClientEnvironment;
+import io.fenceq.client.worker.WorkerSession;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -21,7 +22,7 @@ class BrokerConnectionTest {
     private static final long MAX_RETURN_MILLIS = 10_500;
 
     private final ScriptedEnvironment environment = new ScriptedEnvironment();
-    private final Producer producer = new Producer(
+    private final Producer producer = ClientAssembly.createProducer(
             environment, ClientOptions.of(List.of(PREFERRED_ADDRESS, "b:1")).withPreferredAddress(PREFERRED_ADDRESS));
     private ScriptedStream firstStream;
 

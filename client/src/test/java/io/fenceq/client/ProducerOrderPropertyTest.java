@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
@@ -70,7 +71,7 @@ class ProducerOrderPropertyTest {
             random = new SplittableRandom(seed);
             queues = QUEUES.subList(0, 1 + random.nextInt(QUEUES.size()));
             maxPendingCalls = drawElement(List.of(2, 5, 1_000));
-            producer = new Producer(
+            producer = ClientAssembly.createProducer(
                     environment,
                     ClientOptions.of(List.of("a:1"))
                             .withCallTimeout(Duration.ofMillis(CALL_TIMEOUT_MILLIS))

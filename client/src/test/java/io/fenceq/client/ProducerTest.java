@@ -13,6 +13,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.ContentDigest;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.Problems;
@@ -42,10 +43,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerTest {
+    // The limits that the manual states.
+    private static final int MAX_PIPELINED_TASKS = 100;
+    private static final int MAX_REJECTED_PER_KEY = 10_000;
+    private static final int MAX_FAILED_POSITIONS = 500_000;
+
     private static final ClientOptions OPTIONS = ClientOptions.of(List.of("a:1", "b:1"));
 
     private final ScriptedEnvironment environment = new ScriptedEnvironment();
-    private Producer producer = new Producer(environment, OPTIONS);
+    private Producer producer = ClientAssembly.createProducer(environment, OPTIONS);
 
     @Test
     void sendsFewEnqueuesOfAQueueWhileBrokersRefuseThemAndAllAfterwards() {
@@ -101,7 +107,7 @@ class ProducerTest {
 
     @Test
     void reportsTheBrokersRefusalForThrottledEnqueues() {
-        producer = new Producer(environment, OPTIONS.withCallTimeout(Duration.ofMillis(400)));
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withCallTimeout(Duration.ofMillis(400)));
         List<CompletableFuture<EnqueueTaskResponse>> results = new ArrayList<>();
         int sentCount = 0;
         for (int step = 0; step < 500; step++) {
@@ -188,9 +194,9 @@ class ProducerTest {
 
     @Test
     void limitsThePipelinedTasksOfAKey() {
-        for (int index = 0; index < KeySequencer.MAX_PIPELINED_TASKS + 2; index++) enqueue("q", "task-" + index, "k");
+        for (int index = 0; index < MAX_PIPELINED_TASKS + 2; index++) enqueue("q", "task-" + index, "k");
         List<Request> requests = getStream().takeRequests();
-        assertEquals(KeySequencer.MAX_PIPELINED_TASKS, requests.size());
+        assertEquals(MAX_PIPELINED_TASKS, requests.size());
 
         requests.forEach(getStream()::accept);
         takeEnqueue("task-100", "task-101");
@@ -563,7 +569,7 @@ class ProducerTest {
 
     @Test
     void confirmsRepeatOfRefusedDuplicateAheadOfRefusedSuccessor() {
-        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withMaxPendingCalls(1));
         for (String taskKey : List.of("charge", "charge", "refund")) enqueue("q", taskKey, "k");
         getStream().accept(takeEnqueue("charge"));
 
@@ -576,7 +582,7 @@ class ProducerTest {
 
     @Test
     void suspendsKeyWhoseTaskExceededTheBuffer() {
-        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withMaxPendingCalls(1));
         enqueue("q", "other", "other-key");
         assertEquals(
                 ErrorCode.OVERLOADED, getFailure(enqueue("q", "charge", "k")).getCode());
@@ -589,7 +595,7 @@ class ProducerTest {
 
     @Test
     void keepsOrderOfRepeatedCallsAfterBufferOverflowInTwoQueues() {
-        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(3));
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withMaxPendingCalls(3));
         for (int index = 0; index < 3; index++) enqueue("q", "other", "other-key-" + index);
         for (int round = 0; round < 2; round++) {
             enqueue("pay.charges", "charge", "k");
@@ -614,7 +620,7 @@ class ProducerTest {
     void requiresResumeAfterTooManyRejectionsOfOneKey() {
         enqueue("q", "charge", "k");
         getStream().refuse(takeEnqueue("charge"), ErrorCode.INVALID_ARGUMENT);
-        for (int index = 0; index <= KeySuspensions.MAX_REJECTED_PER_KEY; index++) enqueue("q", "fee-" + index, "k");
+        for (int index = 0; index <= MAX_REJECTED_PER_KEY; index++) enqueue("q", "fee-" + index, "k");
         getStream().refuse(getStream().takeRequest(), ErrorCode.TASK_NOT_FOUND);
 
         assertInstanceOf(OrderingKeySuspendedException.class, getFailure(enqueue("q", "charge", "k")));
@@ -625,15 +631,13 @@ class ProducerTest {
 
     @Test
     void suspendsAllKeysRatherThanForgetOne() {
-        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withMaxPendingCalls(1));
         enqueue("q", "other", "other-key");
-        for (int index = 0; index <= PositionTable.MAX_FAILED_POSITIONS; index++)
-            enqueue("q", "charge", "key-" + index);
+        for (int index = 0; index <= MAX_FAILED_POSITIONS; index++) enqueue("q", "charge", "key-" + index);
         getStream().accept(takeEnqueue("other"));
 
         assertInstanceOf(
-                OrderingKeySuspendedException.class,
-                getFailure(enqueue("q", "refund", "key-" + PositionTable.MAX_FAILED_POSITIONS)));
+                OrderingKeySuspendedException.class, getFailure(enqueue("q", "refund", "key-" + MAX_FAILED_POSITIONS)));
         producer.resumeAllOrderingKeys();
         enqueue("q", "refund", "key-0");
         takeEnqueue("refund");
@@ -692,7 +696,7 @@ class ProducerTest {
     @ParameterizedTest
     @ValueSource(strings = {"a:1", "b:1"})
     void triesPreferredAddressFirst(String address) {
-        producer = new Producer(environment, OPTIONS.withPreferredAddress(address));
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withPreferredAddress(address));
         enqueue("q", "charge", "k");
         assertEquals(address, getStream().address);
     }
@@ -846,7 +850,7 @@ class ProducerTest {
 
     @Test
     void repeatsFailedBatchesThatShareATaskInTheirOriginalOrder() {
-        producer = new Producer(environment, OPTIONS.withCallTimeout(Duration.ofMillis(200)));
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withCallTimeout(Duration.ofMillis(200)));
         enqueueBatch("k", "charge");
         var failedResults = enqueueBatch("k", "charge", "refund");
         environment.advance(400);
@@ -925,7 +929,7 @@ class ProducerTest {
 
     @Test
     void refusesAtomicBatchAsWholeIfBufferIsFull() {
-        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(2));
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withMaxPendingCalls(2));
 
         for (var result : enqueueBatch("k", "debit", "credit", "fee")) {
             assertEquals(ErrorCode.OVERLOADED, getFailure(result).getCode());

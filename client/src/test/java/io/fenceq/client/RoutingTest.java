@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.client.connection.BrokerConnection;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.BrokerIdentity;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /** How producers and workers follow hints. Broker 1 is behind the only configured address. */
 class RoutingTest {
+    private static final long IDLE_TIMEOUT_MILLIS = 60_000;
     private static final ClientOptions OPTIONS = ClientOptions.of(List.of("balancer:1"));
 
     private final ScriptedEnvironment environment = new ScriptedEnvironment();
@@ -153,9 +156,9 @@ class RoutingTest {
         first.takeRequests().forEach(first::accept);
         assertEquals(1 + 98, environment.streams.size());
 
-        environment.advance(RequestRouter.IDLE_TIMEOUT_MILLIS);
+        environment.advance(IDLE_TIMEOUT_MILLIS);
         int streamCount = environment.streams.size();
-        environment.advance(RequestRouter.IDLE_TIMEOUT_MILLIS);
+        environment.advance(IDLE_TIMEOUT_MILLIS);
         assertEquals(streamCount, environment.streams.size());
         assertEquals(
                 List.of(first),
@@ -247,7 +250,7 @@ class RoutingTest {
 
     /** Returns the first stream, which has hinted that the queue has one partition at each of the brokers. */
     private ScriptedStream startProducer(ClientOptions options, int... brokerNumbers) {
-        producer = new Producer(environment, options);
+        producer = ClientAssembly.createProducer(environment, options);
         enqueueTask("first", "first");
         ScriptedStream first = acceptStream(1);
         first.accept(first.takeRequest());
@@ -262,7 +265,8 @@ class RoutingTest {
     }
 
     private ScriptedStream startWorker(ClientOptions options) {
-        new WorkerSession(environment, options, List.of("q"), WorkerOptions.getDefaults(), task -> handlerResult)
+        ClientAssembly.createWorkerSession(
+                        environment, options, List.of("q"), WorkerOptions.getDefaults(), task -> handlerResult)
                 .start();
         return acceptStream(1);
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.client.worker.WorkerSession;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -55,8 +56,8 @@ class WorkerSessionTest {
                 .withConcurrency(1)
                 .withAttemptTimeout(Duration.ofSeconds(10))
                 .withListener(listener);
-        session =
-                new WorkerSession(environment, ClientOptions.of(List.of("a:1", "b:1")), List.of("q"), options, task -> {
+        session = ClientAssembly.createWorkerSession(
+                environment, ClientOptions.of(List.of("a:1", "b:1")), List.of("q"), options, task -> {
                     calls.add(new HandlerCall(task, new CompletableFuture<>()));
                     return calls.get(calls.size() - 1).result();
                 });
@@ -107,7 +108,7 @@ class WorkerSessionTest {
             }
         };
         var options = WorkerOptions.getDefaults().withConcurrency(1).withListener(listener);
-        new WorkerSession(
+        ClientAssembly.createWorkerSession(
                         environment,
                         ClientOptions.of(List.of("a:1")),
                         List.of("q"),

@@ -9,9 +9,9 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.fenceq.client.AsyncTaskHandler;
+import io.fenceq.client.ClientAssembly;
 import io.fenceq.client.ClientOptions;
 import io.fenceq.client.WorkerOptions;
-import io.fenceq.client.WorkerSession;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
@@ -283,7 +283,7 @@ final class Scenario {
         var client = new SimulatedClient(cluster, name);
         ClientOptions options = cluster.createClientOptions()
                 .withPreferredAddress(broker.getNode().getName() + ":1");
-        var session = new WorkerSession(client, options, List.of(queue), workerOptions, handler);
+        var session = ClientAssembly.createWorkerSession(client, options, List.of(queue), workerOptions, handler);
         client.execute(session::start);
         scheduler.runFor(20 * MILLI);
         return client.getNode();

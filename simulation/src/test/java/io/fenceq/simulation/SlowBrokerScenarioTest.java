@@ -5,10 +5,10 @@ import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.client.ClientAssembly;
 import io.fenceq.client.ClientOptions;
-import io.fenceq.client.Producer;
 import io.fenceq.client.WorkerOptions;
-import io.fenceq.client.WorkerSession;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.v1.BrokerInfo;
 import io.fenceq.protocol.v1.Cluster;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
@@ -40,9 +40,9 @@ class SlowBrokerScenarioTest {
                 .createClientOptions()
                 .withPreferredAddress("broker-1:1")
                 .withDirectRouting(usesDirectRouting);
-        var producer = new Producer(client, options);
+        var producer = ClientAssembly.createProducer(client, options);
         var firstOutcome = new CompletableFuture<Void>();
-        var worker = new WorkerSession(
+        var worker = ClientAssembly.createWorkerSession(
                 client,
                 options,
                 List.of(Scenario.QUEUE),

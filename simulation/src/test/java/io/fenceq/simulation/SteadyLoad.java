@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.client.ClientAssembly;
 import io.fenceq.client.ClientOptions;
-import io.fenceq.client.Producer;
 import io.fenceq.client.Task;
 import io.fenceq.client.WorkerOptions;
-import io.fenceq.client.WorkerSession;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Request;
@@ -69,7 +69,7 @@ final class SteadyLoad {
         for (int index = 0; index < settings.workerCount; index++) startWorker(index);
         for (int index = 0; index < settings.producerCount; index++) {
             var client = new SimulatedClient(cluster, "producer-" + index);
-            scheduleEnqueue(client, new Producer(client, createClientOptions(index)));
+            scheduleEnqueue(client, ClientAssembly.createProducer(client, createClientOptions(index)));
         }
     }
 
@@ -106,7 +106,7 @@ final class SteadyLoad {
     private void startWorker(int index) {
         var client = new SimulatedClient(cluster, "worker-" + index);
         int poolIndex = index % settings.poolCount;
-        var session = new WorkerSession(
+        var session = ClientAssembly.createWorkerSession(
                 client,
                 createClientOptions(index / settings.poolCount + poolIndex),
                 List.of("pool-" + poolIndex + ".*"),

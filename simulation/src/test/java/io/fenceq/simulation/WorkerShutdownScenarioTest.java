@@ -5,8 +5,8 @@ import static io.fenceq.simulation.Scenario.createEnqueue;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.fenceq.client.ClientAssembly;
 import io.fenceq.client.WorkerOptions;
-import io.fenceq.client.WorkerSession;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.simulation.cluster.SimulatedBroker;
@@ -27,7 +27,7 @@ class WorkerShutdownScenarioTest {
         String gatewayName = scenario.getOtherBroker().getNode().getName();
         var client = new SimulatedClient(scenario.cluster, "worker");
         var options = scenario.cluster.createClientOptions().withPreferredAddress(gatewayName + ":1");
-        var session = new WorkerSession(
+        var session = ClientAssembly.createWorkerSession(
                 client, options, List.of(QUEUE), WorkerOptions.getDefaults(), task -> new CompletableFuture<Void>());
         client.execute(session::start);
         scenario.scheduler.runFor(20 * MILLI);

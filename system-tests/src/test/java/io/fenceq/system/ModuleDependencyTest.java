@@ -6,9 +6,12 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import io.fenceq.core.format.MutableTaskRecord;
 import java.security.SecureRandom;
 import java.time.Clock;
@@ -110,6 +113,24 @@ class ModuleDependencyTest {
     @Test
     void packagesHaveNoCycles() {
         slices().matching("io.fenceq.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void filesOfTheJavaSdkHaveNoCycles() {
+        var files = new SliceAssignment() {
+            @Override
+            public SliceIdentifier getIdentifierOf(JavaClass javaClass) {
+                return javaClass.getPackageName().startsWith("io.fenceq.client")
+                        ? SliceIdentifier.of(javaClass.getName().replaceFirst("\\$.*", ""))
+                        : SliceIdentifier.ignore();
+            }
+
+            @Override
+            public String getDescription() {
+                return "the files of the Java SDK";
+            }
+        };
+        slices().assignedFrom(files).should().beFreeOfCycles().check(CLASSES);
     }
 
     /** These are public only for {@code shard} and the packages below it. */

@@ -3,8 +3,8 @@ package io.fenceq.simulation.cluster;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 
 import com.google.common.net.HostAndPort;
-import io.fenceq.client.ClientEnvironment;
 import io.fenceq.client.FenceqException;
+import io.fenceq.client.connection.ClientEnvironment;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;

@@ -4,7 +4,8 @@ import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 
-import io.fenceq.client.Producer;
+import io.fenceq.client.ClientAssembly;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.Waits;
 import io.fenceq.protocol.v1.ListEventsRequest;
 import io.fenceq.protocol.v1.Request;
@@ -35,7 +36,7 @@ final class FeedApplication {
         scheduler = cluster.getScheduler();
         state = cluster.getState();
         client = new SimulatedClient(cluster, name);
-        producer = new Producer(client, cluster.createClientOptions());
+        producer = ClientAssembly.createProducer(client, cluster.createClientOptions());
         progress = new FeedProgress(state, group);
         client.execute(this::readPage);
     }

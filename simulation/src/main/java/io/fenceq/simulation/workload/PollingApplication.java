@@ -4,7 +4,8 @@ import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
-import io.fenceq.client.Producer;
+import io.fenceq.client.ClientAssembly;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.v1.LeaseTasksRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -28,7 +29,7 @@ final class PollingApplication {
         this.scheduler = cluster.getScheduler();
         this.queueSet = queueSet;
         this.client = new SimulatedClient(cluster, name);
-        this.producer = new Producer(client, cluster.createClientOptions());
+        this.producer = ClientAssembly.createProducer(client, cluster.createClientOptions());
     }
 
     Node getNode() {

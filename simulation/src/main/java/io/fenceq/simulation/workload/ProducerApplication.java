@@ -2,9 +2,10 @@ package io.fenceq.simulation.workload;
 
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 
+import io.fenceq.client.ClientAssembly;
 import io.fenceq.client.FenceqException;
 import io.fenceq.client.OrderingKeySuspendedException;
-import io.fenceq.client.Producer;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
@@ -47,7 +48,7 @@ final class ProducerApplication {
         this.state = cluster.getState();
         this.queueSet = queueSet;
         this.client = new SimulatedClient(cluster, name);
-        this.producer = new Producer(
+        this.producer = ClientAssembly.createProducer(
                 client,
                 cluster.createClientOptions()
                         .withCallTimeout(Duration.ofMillis(scheduler.drawElement(List.of(300, 3_000, 30_000))))

@@ -4,11 +4,12 @@ import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 
+import io.fenceq.client.ClientAssembly;
 import io.fenceq.client.StepRequest;
 import io.fenceq.client.Task;
 import io.fenceq.client.TaskFailedException;
 import io.fenceq.client.WorkerOptions;
-import io.fenceq.client.WorkerSession;
+import io.fenceq.client.worker.WorkerSession;
 import io.fenceq.simulation.check.Violation;
 import io.fenceq.simulation.cluster.SimulatedClient;
 import io.fenceq.simulation.cluster.SimulatedCluster;
@@ -55,7 +56,8 @@ final class WorkerApplication {
         this.failureRate = scheduler.drawElement(List.of(0.0, 0.05, 0.3));
         WorkerOptions options = WorkerOptions.getDefaults().withWorkerId(name).withConcurrency(slotCount);
         if (mayStall) options = options.withAttemptTimeout(Duration.ofSeconds(2));
-        this.session = new WorkerSession(client, cluster.createClientOptions(), selectors, options, this::handleTask);
+        this.session = ClientAssembly.createWorkerSession(
+                client, cluster.createClientOptions(), selectors, options, this::handleTask);
         client.awaitResult(session.whenTerminated(), (result, failure) -> {
             checkInvariant(failure == null, "%s was refused: %s", name, failure);
             client.getNode().kill();

@@ -6,11 +6,11 @@ import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.client.ClientAssembly;
 import io.fenceq.client.ClientOptions;
-import io.fenceq.client.Producer;
 import io.fenceq.client.Task;
 import io.fenceq.client.WorkerOptions;
-import io.fenceq.client.WorkerSession;
+import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Request;
@@ -99,7 +99,7 @@ final class SimulatedLoad {
         Workload.Workers workers = workload.workers();
         for (int index = 0; index < workers.count(); index++) {
             var client = new SimulatedClient(cluster, "worker-" + index);
-            var session = new WorkerSession(
+            var session = ClientAssembly.createWorkerSession(
                     client,
                     createOptions(index / workers.poolCount()
                             + index % workers.poolCount() * (workers.count() / workers.poolCount())),
@@ -115,7 +115,7 @@ final class SimulatedLoad {
         List<Producer> producers = new ArrayList<>();
         for (int index = 0; index < workload.producerCount(); index++) {
             clients.add(new SimulatedClient(cluster, "producer-" + index));
-            producers.add(new Producer(clients.get(index), createOptions(index)));
+            producers.add(ClientAssembly.createProducer(clients.get(index), createOptions(index)));
         }
         scheduleArrival(new ArrivalSchedule(workload, seed).createCursor(scheduler.getTimeNanos()), clients, producers);
     }

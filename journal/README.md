@@ -12,6 +12,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [A repair by filter that meets its own effects](repair-by-filter.md) | Paging through an index that the repair changes |
 | [Steps, scheduled tasks and wall-clock timers](steps-and-schedules.md) | Follow-ups that keep their position, and tasks that wait without one |
 | [Backup and restore](backup.md) | One file for both stores, and no reused fencing token |
+| [Splits](splits.md) | More partitions for a live group: keys move when idle, and no row moves |
 | [Shard moves](shard-moves.md) | A seal as the only commit point, and the layout in the membership view |
 | [The shard stream](shard-stream.md) | Rows from shared snapshots, and commits from the Raft log |
 | [One history ID](history-id.md) | What precedes a restore or recovery, without wall clocks |

@@ -425,3 +425,19 @@ tests:
               summary: "The continuous backup has missed commits, and has started a new base."
               runbook: docs/runbook.md#fenceqbackupgap
       - {eval_time: 65m, alertname: FenceqBackupGap, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_hot_partition_utilization{job="fenceq",instance="b1",group="payments",partition_count="2"}', values: 0.9+0x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqGroupSaturated
+        exp_alerts:
+          - exp_labels: {job: fenceq, group: payments, partition_count: "2", severity: warning}
+            exp_annotations:
+              summary: "A partition of ordering group payments nearly fills a thread. Run: fenceq group update payments --partitions N, with a multiple of 2."
+              runbook: docs/runbook.md#fenceqgroupsaturated
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_hot_partition_utilization{job="fenceq",instance="b1",group="payments",partition_count="2"}', values: 0.6+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqGroupSaturated, exp_alerts: []}]

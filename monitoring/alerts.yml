@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: "Brokers are refusing requests with OVERLOADED."
           runbook: docs/runbook.md#fenceqoverloaded
+      - alert: FenceqGroupSaturated
+        expr: max by (job, group, partition_count) (avg_over_time(fenceq_hot_partition_utilization[2m]) > 0.7 and fenceq_hot_partition_utilization)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A partition of ordering group {{ $labels.group }} nearly fills a thread. Run: fenceq group update {{ $labels.group }} --partitions N, with a multiple of {{ $labels.partition_count }}."
+          runbook: docs/runbook.md#fenceqgroupsaturated
       - alert: FenceqStoreWritesTimingOut
         expr: sum by (job) (rate(fenceq_store_write_timeouts_total[5m])) / sum by (job) (rate(fenceq_store_writes_total[5m])) > 0.05
         for: 5m

@@ -17,6 +17,7 @@ import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.core.monitoring.ActivityHistory;
 import io.fenceq.core.monitoring.BacklogSum;
 import io.fenceq.core.monitoring.Departures;
+import io.fenceq.core.monitoring.HotPartition;
 import io.fenceq.core.monitoring.OwnerReporter;
 import io.fenceq.core.monitoring.Replicas;
 import io.fenceq.core.owner.OwnerHost;
@@ -30,7 +31,9 @@ import io.fenceq.protocol.v1.StoreReplicaSet;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.function.Consumer;
 
@@ -40,6 +43,9 @@ import java.util.function.Consumer;
  * {@link OwnerRole}s. The first of them is part of this role, and each other has its own thread. See journal/gateway-threads.md.
  */
 public final class BrokerCore implements Role {
+    /** Below this, the busiest partition changes so often that its metric would create many series. */
+    private static final double MIN_HOT_UTILIZATION = 0.2;
+
     private final Context context;
 
     private final Store store;
@@ -202,6 +208,14 @@ public final class BrokerCore implements Role {
             role.executor.execute(
                     () -> role.owner.describeShards(query, report -> execute(() -> onReport.accept(report))));
         }
+    }
+
+    /** Returns the partition that takes the largest share of one of this broker's owner threads. */
+    public Optional<HotPartition> findHotPartition() {
+        return owners.stream()
+                .map(role -> role.hotPartition)
+                .filter(partition -> partition != null && partition.utilization() >= MIN_HOT_UTILIZATION)
+                .max(Comparator.comparingDouble(HotPartition::utilization));
     }
 
     public List<StoreReplica> getReplicas() {

@@ -9,6 +9,7 @@ import io.fenceq.core.environment.RoleExecutor;
 import io.fenceq.core.lease.StorePipelines;
 import io.fenceq.core.membership.ClusterSnapshot;
 import io.fenceq.core.membership.KnownMembership;
+import io.fenceq.core.monitoring.HotPartition;
 import io.fenceq.core.owner.Owner;
 import io.fenceq.core.owner.OwnerHost;
 import io.fenceq.core.owner.OwnerStatus;
@@ -34,6 +35,7 @@ public final class OwnerRole implements Role {
     private final KnownMembership membership;
     private final AtomicReference<@Nullable ClusterSnapshot> pendingSnapshot = new AtomicReference<>();
     private volatile OwnerStatus status;
+    volatile @Nullable HotPartition hotPartition;
 
     /** Confined to the thread of the {@link BrokerCore}. */
     private long pendingSinceNanos;
@@ -90,7 +92,7 @@ public final class OwnerRole implements Role {
     }
 
     void setSnapshot(ClusterSnapshot snapshot) {
-        utilizationMeter.takeSample();
+        if (utilizationMeter.takeSample()) hotPartition = owner.takeHotPartition(utilizationMeter.getUtilization());
         membership.setSnapshot(snapshot);
     }
 

@@ -18,14 +18,15 @@ final class UtilizationMeter {
         periodStartNanos = clock.getNanos();
     }
 
-    /** Called now and then on the measured thread. */
-    void takeSample() {
+    /** Called now and then on the measured thread. Returns whether a period has ended. */
+    boolean takeSample() {
         long elapsedNanos = clock.getNanos() - periodStartNanos;
-        if (elapsedNanos < MIN_PERIOD_NANOS) return;
+        if (elapsedNanos < MIN_PERIOD_NANOS) return false;
         long cpuNanos = clock.getCpuNanos();
         utilization = (double) (cpuNanos - periodStartCpuNanos) / (double) elapsedNanos;
         periodStartCpuNanos = cpuNanos;
         periodStartNanos += elapsedNanos;
+        return true;
     }
 
     /** May be called on any thread. */

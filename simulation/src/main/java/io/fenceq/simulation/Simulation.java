@@ -38,6 +38,10 @@ public final class Simulation {
     /** Every seed that is a multiple of this also adds and removes replica sets. */
     private static final int MOVE_INTERVAL_SEEDS = 4;
 
+    /** Every seed that is a multiple of this also splits ordering groups. */
+    private static final int SPLIT_INTERVAL_SEEDS = 3;
+
+    private final boolean hasSplits;
     private final Scheduler scheduler;
     private final Profile profile;
     private final SimulatedCluster cluster;
@@ -50,7 +54,10 @@ public final class Simulation {
                 Profile.LONG_LEASES,
                 Profile.LONG_LEASES,
                 Profile.ROLLING_RESTART));
-        cluster = new SimulatedCluster(scheduler, drawTopology(scheduler, profile));
+        hasSplits = seed % SPLIT_INTERVAL_SEEDS == 0;
+        cluster = new SimulatedCluster(
+                scheduler,
+                hasSplits ? drawTopology(scheduler, profile, List.of(4, 6, 8, 12)) : drawTopology(scheduler, profile));
     }
 
     /** Runs {@code seed}. A failure is an AssertionError whose message has the command that replays it. */
@@ -79,6 +86,11 @@ public final class Simulation {
     }
 
     static SimulatedCluster.Topology drawTopology(Scheduler scheduler, Profile profile) {
+        return drawTopology(scheduler, profile, List.of(1, 2, 3, 6));
+    }
+
+    private static SimulatedCluster.Topology drawTopology(
+            Scheduler scheduler, Profile profile, List<Integer> shardCounts) {
         // A rolling restart must cause no error, so its load stays within the admission limits.
         boolean isRolling = profile == Profile.ROLLING_RESTART;
         var options = new BrokerOptions(
@@ -95,7 +107,7 @@ public final class Simulation {
                 scheduler.drawElement(List.of(1, 1_000)),
                 scheduler.drawElement(List.of(0, 16)),
                 scheduler.drawElement(List.of(0L, 300L, 1L << 20, 1L << 20)));
-        int shardCount = scheduler.drawElement(List.of(1, 2, 3, 6));
+        int shardCount = scheduler.drawElement(shardCounts);
         return new SimulatedCluster.Topology(
                 // An owner announces tasks to more than four gateways one at a time.
                 scheduler.drawChance(0.2) ? 7 : scheduler.getRandom().nextInt(isRolling ? 2 : 1, 5),
@@ -113,6 +125,7 @@ public final class Simulation {
         var faults = new FaultInjector(cluster, workload, profile, areClocksAccurate);
         long durationNanos = scheduler.drawNanos(SECOND, 15 * SECOND);
         workload.start(scheduler.drawElement(List.of(30, 100, 200)), durationNanos);
+        if (hasSplits) workload.startSplits(durationNanos);
         BooleanSupplier isClientFinished = startClient.apply(cluster);
         if (profile == Profile.ROLLING_RESTART) {
             faults.runRollingRestart(durationNanos);

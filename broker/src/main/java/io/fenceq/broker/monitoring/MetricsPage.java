@@ -70,6 +70,15 @@ final class MetricsPage {
             if (member.name().equals(status.name()))
                 addSlowNode("broker", member.name(), Placement.getSlowReason(member));
         }
+        core.findHotPartition()
+                .ifPresent(partition -> addFractionalGauge(
+                        "fenceq_hot_partition_utilization",
+                        "The estimated share of a core that the busiest partition takes at its owner. A partition can use one core at most.",
+                        partition.utilization(),
+                        "group",
+                        partition.group(),
+                        "partition_count",
+                        Integer.toString(partition.partitionCount())));
         core.getReplicas().forEach(this::addReplica);
         core.getReplicaSets().forEach(this::addReplicaSet);
     }

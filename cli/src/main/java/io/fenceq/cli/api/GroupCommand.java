@@ -46,12 +46,26 @@ public final class GroupCommand {
         @Nullable
         Long eventRetentionMillis;
 
+        @Option(
+                names = "--partitions",
+                paramLabel = "COUNT",
+                description = "Splits the group. A multiple of its partition count; it cannot be lowered again.")
+        @Nullable
+        Integer partitionCount;
+
+        @Option(
+                names = "--narrow-deduplication",
+                description =
+                        "Splits the group although its deduplication IDs will then cover only one ordering key, not a whole queue.")
+        boolean narrowsDeduplication;
+
         @Override
         ExitStatus runCommand() {
             Request.Builder request = Request.newBuilder();
-            request.getUpdateGroupBuilder().setGroup(name);
             if (eventRetentionMillis != null)
                 request.getUpdateGroupBuilder().setEventRetentionMillis(eventRetentionMillis);
+            request.getUpdateGroupBuilder().setGroup(name).setNarrowDeduplication(narrowsDeduplication);
+            if (partitionCount != null) request.getUpdateGroupBuilder().setPartitionCount(partitionCount);
             return printResult(sendRequest(request).getUpdateGroup(), GroupView::printGroup);
         }
     }

@@ -65,6 +65,7 @@ public final class CallDecoder {
                 case ShardRequest.CALL_ID_PREFIX_FIELD_NUMBER -> call.callIdPrefix = input.readFixed32();
                 case ShardRequest.IS_IN_DOUBT_FIELD_NUMBER -> call.isInDoubt = input.readVarint() != 0;
                 case ShardRequest.GROUP_ID_FIELD_NUMBER -> call.groupId = input.readVarint();
+                case ShardRequest.SPLIT_COUNT_FIELD_NUMBER -> call.splitCount = (int) input.readVarint();
                 case ShardRequest.IS_OVER_GATEWAY_SHARE_FIELD_NUMBER ->
                     call.isOverGatewayShare = input.readVarint() != 0;
                 case ShardRequest.DEADLINE_MILLIS_FIELD_NUMBER -> call.deadlineMillis = input.readVarint();

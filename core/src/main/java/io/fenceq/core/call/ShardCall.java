@@ -55,6 +55,7 @@ public final class ShardCall {
     public boolean isBatch;
     public boolean isOverGatewayShare;
     public long groupId;
+    public int splitCount;
     public long transitMillis;
     /** Request.timeout_millis, or 0. */
     public int timeoutMillis;

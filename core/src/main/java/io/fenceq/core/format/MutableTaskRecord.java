@@ -68,6 +68,7 @@ public final class MutableTaskRecord {
     public boolean isUnconfirmed;
     public boolean isPurged;
     public @Nullable ByteString result;
+    public boolean hasKeyReservation;
     public final EventHistory history = new EventHistory();
 
     public MutableTaskRecord() {}
@@ -111,6 +112,7 @@ public final class MutableTaskRecord {
         isUnconfirmed = record.getIsUnconfirmed();
         isPurged = record.getIsPurged();
         result = record.hasResult() ? record.getResult() : null;
+        hasKeyReservation = record.getHasKeyReservation();
         record.getHistoryList().forEach(history::addEvent);
     }
 
@@ -233,6 +235,7 @@ public final class MutableTaskRecord {
         output.writeVarint(TaskRecord.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, unconfirmedAttemptCount);
         if (isUnconfirmed) output.writeBool(TaskRecord.IS_UNCONFIRMED_FIELD_NUMBER, true);
         if (isPurged) output.writeBool(TaskRecord.IS_PURGED_FIELD_NUMBER, true);
+        if (hasKeyReservation) output.writeBool(TaskRecord.HAS_KEY_RESERVATION_FIELD_NUMBER, true);
         output.writeFixed32(TaskRecord.ENQUEUE_CALL_ID_PREFIX_FIELD_NUMBER, enqueueCallIdPrefix);
         output.writeVarint(TaskRecord.FIRST_TASK_ID_FIELD_NUMBER, firstTaskId);
         for (int i = 0; i < extensionIds.size(); i++)

@@ -34,10 +34,13 @@ import org.jspecify.annotations.Nullable;
  * timer/{dueMillis}/{taskId}         TaskPointer of a DELAYED task that awaits a shard time
  * wallTimer/{runAt}/{taskId}         TaskPointer of a task that awaits a wall-clock time
  * successor/{key row}/{taskId}       TaskPointer of a task behind its key's current task
- * pausedKey/{digest}                 empty; the ordering key is paused
  * events/{feedId}/{endOffset}/{n}    n events of a change feed; see {@code FeedRows}
+ * pausedKey/{digest}                 empty; the ordering key is paused or reserved
  * retiredCount/{stream}              the number of hashes of a stream of {@code RetiredKeyLog}
  * retiredHashes/{stream}/{index}     hashes of the keys of completed and cancelled tasks
+ * split/{groupId}                    SplitRecord, in the shard of an ancestor partition
+ * keySummary/{groupId}               KeySummary, in the same shards
+ * groupDeduplication/{groupId}       empty; the group has opened a deduplication window while it had one partition
  * history/{digest}/{position}        HistoryRecord; see {@code KeyHistory}
  * key/{digest}                       KeyRecord; the digest is of the group ID and the ordering key
  * task/{digest}                      TaskRecord; the digest is of the queue ID and the task key
@@ -88,6 +91,9 @@ public final class RowKeys {
     public static final byte PAUSED_KEY = 0x40;
     public static final byte RETIRED_COUNT = 0x41;
     public static final byte RETIRED_HASHES = 0x42;
+    public static final byte SPLIT = 0x54;
+    public static final byte KEY_SUMMARY = 0x55;
+    public static final byte GROUP_DEDUPLICATION = 0x56;
     public static final byte FAIR_READY = 0x43;
     public static final byte EVENTS = 0x48;
     public static final byte INHERITING_READY = 0x44;
@@ -199,6 +205,10 @@ public final class RowKeys {
 
     public static byte[] forLabels(long queueId) {
         return forQueue(LABELS, queueId).toByteArray();
+    }
+
+    public static byte[] forGroup(byte table, long groupId) {
+        return forQueue(table, groupId).toByteArray();
     }
 
     public static ByteString forBucket(long queueId) {

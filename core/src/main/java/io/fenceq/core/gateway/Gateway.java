@@ -18,6 +18,7 @@ import io.fenceq.core.gateway.dispatch.WorkerPools;
 import io.fenceq.core.gateway.feed.EventListings;
 import io.fenceq.core.gateway.request.ClusterRequests;
 import io.fenceq.core.gateway.request.GroupRequests;
+import io.fenceq.core.gateway.request.KeyHistoryPage;
 import io.fenceq.core.gateway.request.PayloadRequests;
 import io.fenceq.core.gateway.request.QueueRequests;
 import io.fenceq.core.gateway.request.RequestValidator;
@@ -276,10 +277,7 @@ public final class Gateway implements Role {
                 var query = request.getGetOrderingKey();
                 taskRequests.routeByKey(call, request, query.getQueue(), query.getOrderingKey(), "");
             }
-            case LIST_KEY_HISTORY -> {
-                var query = request.getListKeyHistory();
-                taskRequests.routeByKey(call, request, query.getQueue(), query.getOrderingKey(), "");
-            }
+            case LIST_KEY_HISTORY -> new KeyHistoryPage(directory, call, request).start();
             case UPDATE_ORDERING_KEY -> taskRequests.updateOrderingKey(call, request);
             case COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE -> taskRequests.routeByReceipt(call, request);
             case ENQUEUE_TASKS -> taskRequests.enqueueTasks(call, request);

@@ -23,6 +23,9 @@ public final class CoreMetrics {
         DELAYED_ENQUEUES("fenceq_delayed_enqueues_total", "Enqueues that waited for admission at their owner."),
         SHARD_COMMITS("fenceq_shard_commits_total", "Commits that shards have started, without resends."),
         STORE_WRITES("fenceq_store_writes_total", "Write requests sent to the store."),
+        ANCESTOR_REFERRALS(
+                "fenceq_ancestor_referrals_total",
+                "Requests for a key of a split group that had to visit the key's earlier partitions first."),
         FILTER_MISSES(
                 "fenceq_filter_misses_total",
                 "Rows that enqueues read because the owner's filters were not loaded, or could not exclude them."),

@@ -167,8 +167,8 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
     }
 
     @Override
-    public void onPartitionDeleted(QueuePartition partition) {
-        owner.dispatcher.reportDeletion(partition);
+    public void onRouteOutdated(QueuePartition partition) {
+        owner.dispatcher.reportOutdatedRoute(partition);
     }
 
     @Override

@@ -87,7 +87,7 @@ final class Dispatcher {
         return hasSlowGroups() && slowGroups.contains(partition.getStoreGroup());
     }
 
-    void reportDeletion(QueuePartition partition) {
+    void reportOutdatedRoute(QueuePartition partition) {
         for (Selector selector : index.findSelectors(partition.getQueueName())) {
             // The catalog tells a pool with a prefix where a queue is created again.
             if (Selectors.isPrefix(selector.text)) continue;

@@ -2,6 +2,7 @@ package io.fenceq.core.owner;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -17,6 +18,7 @@ import io.fenceq.core.lease.StoreGroupMonitor;
 import io.fenceq.core.lease.StorePipelines;
 import io.fenceq.core.membership.KnownMembership;
 import io.fenceq.core.membership.OwnerThread;
+import io.fenceq.core.monitoring.HotPartition;
 import io.fenceq.core.monitoring.OwnerReporter;
 import io.fenceq.core.proto.DescribeOwner;
 import io.fenceq.core.proto.GatewayFrame;
@@ -83,6 +85,7 @@ public final class Owner {
     private final StoreGroupMonitor groupMonitor;
     private MembershipView appliedView;
     private @Nullable StoreLayout appliedLayout;
+    private final EnqueueSampler sampler = new EnqueueSampler();
     private long callCount;
     private int ownedShardCount;
     private long noticePauseEndNanos;
@@ -141,12 +144,20 @@ public final class Owner {
         reporter.describeShards(query, callback);
     }
 
+    /** Covers the enqueues since the last call. */
+    public @Nullable HotPartition takeHotPartition(double threadUtilization) {
+        return sampler.takeHotPartition(
+                threadUtilization,
+                id -> isShardOpen(id) ? requireNonNull(shardsById.get(id)).getShard() : null);
+    }
+
     public long getCallCount() {
         return callCount;
     }
 
     void handleCalls(List<ShardCall> calls) {
         callCount += calls.size();
+        sampler.sampleFrame(calls);
         for (int index = 0; index < calls.size(); index++) {
             // The digests have a loop of their own, because they would keep the cache misses from overlapping.
             Preloader.preloadChunk(calls, index, this::digestTaskKeys);

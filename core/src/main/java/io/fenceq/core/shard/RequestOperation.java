@@ -5,9 +5,11 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.AnswerRun;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.ChangeRecord;
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.LazyQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
@@ -118,12 +120,24 @@ public abstract class RequestOperation extends TimedOperation {
 
     /**
      * Creates a loaded partition that is absent and lazy. Returns whether it accepts tasks: one that is being deleted may
-     * belong to an earlier queue of the same name.
+     * belong to an earlier queue of the same name. The request's route and the partition must also have the latest split that
+     * the shard knows, so no owner serves a key for a gateway that would not have asked the key's present partition.
      */
     public final boolean openPartition(QueuePartition partition) {
         QueueDescriptor queue = partition.isAbsent() ? findLazyQueue(partition.getQueueId()) : null;
-        if (queue != null) partition.create(queue);
-        return partition.acceptsTasks();
+        if (queue != null && hasPartitionInShard(queue.getGroup())) partition.create(queue);
+        if (!partition.acceptsTasks()) return false;
+        GroupRecord group = partition.getDescriptor().getGroup();
+        shard.adoptSplit(group);
+        // A request that names no group was not routed by a key, or to all partitions of a queue.
+        return call.groupId == 0
+                || (call.splitCount == GroupSplits.countSplits(group) && !shard.splits.isOutdated(group));
+    }
+
+    /** A next step can name a queue whose descriptor lacks the split that has brought its task here. */
+    private boolean hasPartitionInShard(GroupRecord group) {
+        return GroupSplits.getPartitionIndex(group, shard.getId(), shard.context.layout.getShardCount())
+                < group.getPartitionCount();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.lease.ShardReader;
 import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
 import io.fenceq.core.shard.feed.Feeds;
@@ -22,6 +23,8 @@ import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.row.DataLossRow;
 import io.fenceq.core.shard.row.FormatRow;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.core.shard.split.Split;
+import io.fenceq.core.shard.split.Splits;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.TaskStates;
 import io.fenceq.protocol.v1.TaskState;
@@ -48,6 +51,7 @@ public final class Shard {
     public final ShardStorage storage;
     public final CombinedTasks combinedTasks;
     public final Feeds feeds;
+    public final Splits splits;
     private final ShardLeaseRenewal leaseRenewal;
     private final LeaseScanner leaseScanner;
     /** Maintained by {@link LeaseNotices}. */
@@ -67,6 +71,7 @@ public final class Shard {
         storage = new ShardStorage(context, resources.storage, tenure, reader, this::countUnretiredTasks);
         combinedTasks = new CombinedTasks(storage);
         dataLoss = new DataLossRow(storage);
+        splits = new Splits(storage, resources.ancestorFilters);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
         operations = new OperationScheduler(storage, partitions, resources.getOperationMemory(location.group()));
         feeds = new Feeds(storage, partitions);
@@ -76,6 +81,7 @@ public final class Shard {
                 operations,
                 dataLoss,
                 feeds,
+                splits,
                 new ForeignShardReader(resources.pipelines, this::isClosed),
                 resources.rowKeys,
                 resources.partitions.leaseBudget);
@@ -124,6 +130,14 @@ public final class Shard {
     /** Returns whether a notice of the takeover or of {@link #sendLeaseNotices} has yet to reach the listener. */
     public boolean hasPendingNotices() {
         return pendingNoticeCount > 0 || leaseScanner.hasPendingNotices();
+    }
+
+    /** Records the latest split of {@code group}, if this shard has an ancestor partition of it and does not know that yet. */
+    public void adoptSplit(GroupRecord group) {
+        Split split = splits.addSplit(group);
+        if (split == null || !isOpen()) return;
+        feeds.wakeReaders(group.getGroupId());
+        KeyReservationScan.startScan(this, split);
     }
 
     /** Finds out whether another owner has taken the shard. */
@@ -209,6 +223,7 @@ public final class Shard {
             if (partition.countTasks(TaskState.READY) > 0) listener.onTasksReady(partition);
         }
         partitions.evicted.publishReadyTasks();
+        for (Split split : splits.listSplits()) KeyReservationScan.startScan(this, split);
         listener.onOpened(this);
     }
 
@@ -270,6 +285,7 @@ public final class Shard {
             format.encodeChanges(mutations);
             storage.rows.encodeChanges(mutations);
             storage.filters.encodeChanges(mutations);
+            splits.encodeChanges(mutations);
             partitions.resident.encodeChanges(mutations);
             lifecycle.encodeChanges(mutations);
             feeds.encodeChanges(mutations);

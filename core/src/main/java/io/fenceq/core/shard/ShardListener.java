@@ -21,6 +21,6 @@ public interface ShardListener extends PartitionListener {
     /** A committed lease whose hand-out may have been lost. */
     void onLeaseNotice(QueuePartition partition, SessionNotice notice);
 
-    /** The catalog has added {@code queue} to its open batch. */
+    /** The catalog has added {@code queue}, or further partitions of it, to its open batch. */
     void onQueueCreated(QueueDescriptor queue);
 }

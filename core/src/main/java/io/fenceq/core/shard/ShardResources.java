@@ -6,6 +6,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.StorePipelines;
 import io.fenceq.core.ratelimit.PermitPools;
+import io.fenceq.core.shard.filter.AncestorFilters;
 import io.fenceq.core.shard.operation.OperationMemory;
 import io.fenceq.core.shard.partition.BrokerLeases;
 import io.fenceq.core.shard.partition.EvictedQueue;
@@ -26,6 +27,7 @@ public final class ShardResources {
     public final StorePipelines pipelines;
     public final RowKeys rowKeys = new RowKeys();
     final RowResources storage;
+    final AncestorFilters ancestorFilters;
     public final PartitionResources partitions;
     private final List<OperationMemory> operationMemoryByGroup = new ArrayList<>();
     private final AtomicLong usedOperationBytes = new AtomicLong();
@@ -50,6 +52,7 @@ public final class ShardResources {
         permitPools = new PermitPools(context);
         partitions = new PartitionResources(context, brokerLeases, permitPools, evictionListener);
         storage = new RowResources(context.options);
+        ancestorFilters = new AncestorFilters(context, pipelines, storage.filterBudget);
     }
 
     OperationMemory getOperationMemory(int group) {

@@ -47,6 +47,7 @@ public final class Checkers {
                 new DurableEnqueue(state),
                 new PerKeyOrder(state),
                 new Predecessors(state),
+                new SplitKeys(state),
                 new NoSkippedTask(state),
                 new FencedAttempts(state),
                 new TruthfulResponses(state),

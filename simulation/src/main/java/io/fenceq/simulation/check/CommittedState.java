@@ -9,12 +9,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.TaskRecords;
 import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.Continuation;
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.HistoryRecord;
 import io.fenceq.core.proto.KeyRecord;
 import io.fenceq.core.proto.PartitionRecord;
@@ -55,13 +57,17 @@ public final class CommittedState {
             RowKeys.LEASE_LEDGER,
             RowKeys.SHARED_LEASE_LEDGER,
             RowKeys.RETIRED_COUNT,
-            RowKeys.RETIRED_HASHES);
+            RowKeys.RETIRED_HASHES,
+            RowKeys.KEY_SUMMARY);
 
     final List<CommittedShard> shards;
     final CommittedFeeds feeds = new CommittedFeeds();
     final Map<String, QueueDescriptor> queuesByName = new TreeMap<>();
 
     final Map<String, RateLimitRecord> rateLimitsByName = new TreeMap<>();
+
+    /** Every group that ever existed, with its latest row. */
+    final Map<Long, GroupRecord> groupsById = new TreeMap<>();
 
     /** Every queue that ever existed, with its first descriptor. */
     final Map<Long, QueueDescriptor> queuesById = new TreeMap<>();
@@ -147,6 +153,19 @@ public final class CommittedState {
         return current != null && current.getQueueId() == queue.getQueueId();
     }
 
+    /** Returns the catalog's row of the group of {@code queue}, which may have a later split. */
+    public GroupRecord getGroup(QueueDescriptor queue) {
+        return groupsById.getOrDefault(queue.getGroup().getGroupId(), queue.getGroup());
+    }
+
+    boolean isSplit(QueueDescriptor queue) {
+        return GroupSplits.countSplits(getGroup(queue)) > 0;
+    }
+
+    int getPartitionIndex(CommittedTask task) {
+        return GroupSplits.getPartitionIndex(task.queue.getGroup(), task.shard.id, shards.size());
+    }
+
     CommittedShard getShard(QueueDescriptor queue, int partition) {
         return shards.get((queue.getGroup().getFirstShard() + partition) % shards.size());
     }
@@ -219,11 +238,16 @@ public final class CommittedState {
         switch (key[0]) {
             case RowKeys.DATA_LOSS,
                     RowKeys.CATALOG,
-                    RowKeys.GROUP_NAME,
                     RowKeys.NAMESPACE,
                     RowKeys.TOMBSTONE,
                     RowKeys.LABELS,
+                    RowKeys.SPLIT,
+                    RowKeys.GROUP_DEDUPLICATION,
                     RowKeys.PAUSED_KEY -> {}
+            case RowKeys.GROUP_NAME -> {
+                GroupRecord group = parse(GroupRecord.parser(), value);
+                groupsById.put(group.getGroupId(), group);
+            }
             case RowKeys.RATE_LIMIT_NAME -> {
                 RateLimitRecord limit = parse(RateLimitRecord.parser(), value);
                 rateLimitsByName.put(limit.getName(), limit);
@@ -239,7 +263,12 @@ public final class CommittedState {
                 QueueDescriptor first = queuesById.computeIfAbsent(queue.getQueueId(), id -> queue);
                 checkInvariant(
                         first.getName().equals(queue.getName())
-                                && first.getGroup().equals(queue.getGroup()),
+                                && GroupSplits.adoptSplits(first.getGroup(), queue.getGroup()).toBuilder()
+                                        .clearFeed()
+                                        .build()
+                                        .equals(queue.getGroup().toBuilder()
+                                                .clearFeed()
+                                                .build()),
                         "the routing fields of queueId=%s changed",
                         queue.getQueueId());
             }

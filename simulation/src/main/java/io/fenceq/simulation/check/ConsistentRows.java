@@ -47,7 +47,12 @@ final class ConsistentRows implements Invariant {
         tasksByKeyRow.forEach((row, tasks) -> checkKeyRow(shard.keysByRow.get(row), tasks));
         shard.keysByRow.forEach((row, key) -> checkInvariant(
                 tasksByKeyRow.containsKey(row)
-                        || key.equals(KeyRecord.newBuilder().setIsPaused(true).build()),
+                        || (!key.equals(KeyRecord.getDefaultInstance())
+                                && key.toBuilder()
+                                        .clearIsPaused()
+                                        .clearReservationCount()
+                                        .build()
+                                        .equals(KeyRecord.getDefaultInstance())),
                 "shard=%s has the row of an ordering key without tasks: %s",
                 shard.id,
                 key));

@@ -24,7 +24,8 @@ final class DeduplicationWindows implements Invariant {
     /** Covers the rounding of two clocks to milliseconds. */
     private static final long TOLERANCE_MILLIS = 2;
 
-    private record Scope(int shard, long queueId, String id) {}
+    /** {@code location} is a shard, or an ordering key, which a split moves to another shard. */
+    private record Scope(Object location, long queueId, String id) {}
 
     /** The times at which a window has certainly ended. */
     private record WindowEnd(long shardTimeMillis, long timeMillis) {}
@@ -56,9 +57,14 @@ final class DeduplicationWindows implements Invariant {
     private void checkNewTask(CommittedTask task) {
         long windowMillis = task.request.getDeduplication().getWindowMillis();
         windowEndsByTask.put(task, new WindowEnd(task.shard.timeMillis + windowMillis, getTimeMillis() + windowMillis));
+        checkScope(task, task.shard.id);
+        if (task.key != null) checkScope(task, task.key);
+    }
+
+    private void checkScope(CommittedTask task, Object location) {
         CommittedTask previous = latestTasksByScope.put(
                 new Scope(
-                        task.shard.id,
+                        location,
                         task.queue.getQueueId(),
                         task.request.getDeduplication().getId()),
                 task);

@@ -86,7 +86,11 @@ final class DurableEnqueue implements Invariant {
                 replaced);
         for (CommittedTask other : state.getTasks(task.taskKey)) {
             checkInvariant(
-                    other.queue.getQueueId() != task.queue.getQueueId() || other.shard.id == task.shard.id,
+                    other.queue.getQueueId() != task.queue.getQueueId()
+                            || other.shard.id == task.shard.id
+                            || (state.isSplit(task.queue)
+                                    && CommittedTask.isRetired(other.record)
+                                    && getRetentionEndMillis(other) <= other.shard.timeMillis),
                     "%s duplicates %s in another partition",
                     task,
                     other);

@@ -79,7 +79,9 @@ final class KeyHistories implements Invariant {
             if (response.hasProblem() || !state.hasQueue(queue)) return;
             ListKeyHistoryResponse page = response.getListKeyHistory();
             Deque<KeyHistoryEntry> unmatched = new ArrayDeque<>(page.getEntriesList());
-            for (CommittedShard shard : state.shards) {
+            // A later partition of a key has a higher index.
+            for (int index = state.shards.size() - 1; index >= 0; index--) {
+                CommittedShard shard = state.getShard(queue, index);
                 getEntries(shard, key).forEach((entry, row) -> {
                     if (entry.equals(unmatched.peek())) {
                         unmatched.remove();

@@ -22,7 +22,8 @@ final class PerKeyOrder implements Invariant {
             CommittedTask task = change.task();
             if (task.key == null) continue;
             checkInvariant(
-                    shardsByKey.computeIfAbsent(task.key, key -> task.shard.id) == task.shard.id,
+                    shardsByKey.computeIfAbsent(task.key, key -> task.shard.id) == task.shard.id
+                            || state.isSplit(task.queue),
                     "the key of %s lives in two shards",
                     task);
             // A task that failed and was redriven in one commit ran at its earlier position.

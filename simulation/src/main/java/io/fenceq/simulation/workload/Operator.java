@@ -2,6 +2,7 @@ package io.fenceq.simulation.workload;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Labels;
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.Changes;
@@ -87,6 +88,31 @@ final class Operator {
         } else if (request.getOperationCase() != Request.OperationCase.OPERATION_NOT_SET) {
             submit(request);
         }
+    }
+
+    /** Doubles or triples the partition count of a group, if the shards suffice. */
+    void splitGroup() {
+        List<QueueDescriptor> queues = cluster.getState().getQueues();
+        GroupRecord group = cluster.getState().getGroup(scheduler.drawElement(queues));
+        int partitionCount = group.getPartitionCount() * scheduler.drawElement(List.of(2, 2, 3));
+        if (partitionCount > cluster.getTopology().shardCount()) return;
+        Request.Builder request = Request.newBuilder();
+        request.getUpdateGroupBuilder()
+                .setGroup(group.getName())
+                .setPartitionCount(partitionCount)
+                .setNarrowDeduplication(scheduler.drawChance(0.8));
+        submit(request);
+    }
+
+    /** Asks for a task of any age, which may be in an ancestor of its key's partition, or repeats its enqueue. */
+    void visitEarlierTask() {
+        if (queueSet.tasks.isEmpty()) return;
+        EnqueueTaskRequest task = scheduler.drawElement(queueSet.tasks);
+        if (cluster.getState().getTasks(task.getTaskKey()).isEmpty()) return;
+        Request.Builder request = Request.newBuilder();
+        if (scheduler.drawChance(0.7)) request.setEnqueueTask(task);
+        else getTask(request);
+        submit(request);
     }
 
     /** Undoes pauses and rate limits, and retries, redrives or cancels every task that would not run by itself. */

@@ -68,6 +68,12 @@ public final class Workload {
         }
     }
 
+    /** Splits groups several times in {@code durationNanos}. */
+    public void startSplits(long durationNanos) {
+        repeatUntilStopped(durationNanos / scheduler.drawElement(List.of(3, 10)), operator::splitGroup);
+        if (profile != Profile.ROLLING_RESTART) repeatUntilStopped(durationNanos / 60, operator::visitEarlierTask);
+    }
+
     /** Ends the load and the handlers' faults, and starts to repair what operators and failures have stopped. */
     public void stop() {
         isStopped = true;

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -81,6 +82,7 @@ public final class ChaosCommand implements Callable<Integer> {
     ReportOptions report = new ReportOptions();
 
     private final Map<FaultType, Integer> faultCountsByType = new ConcurrentSkipListMap<>();
+    private boolean allowsSplits;
     private final List<String> harnessFailures = new CopyOnWriteArrayList<>();
 
     /** A fault that affects the nodes of both layers holds the write lock. */
@@ -94,8 +96,12 @@ public final class ChaosCommand implements Callable<Integer> {
                 workloadFile == null
                         ? WorkloadReader.readBuiltIn("chaos", workloadOptions.getOverrides())
                         : WorkloadReader.readFile(workloadFile, workloadOptions.getOverrides()));
+        allowsSplits = workload.queues().maxPartitionCount() > 0;
         for (FaultType type : faultTypes)
-            checkArgument(supportsFault(type), "the fault %s does not apply to this store or to --soak", type);
+            checkArgument(
+                    supportsFault(type),
+                    "the fault %s does not apply to this store, to this workload or to --soak",
+                    type);
         try (var database = usesPostgres ? new ChaosDatabase() : null;
                 var chaosCluster = new ChaosCluster(
                         FaultInjector.STORE_TIMEOUT_RATES.get(0),
@@ -136,7 +142,12 @@ public final class ChaosCommand implements Callable<Integer> {
                     .map(layer -> new Thread(
                             () -> injectFaults(
                                     layer,
-                                    layer == FaultType.Layer.REPLICA_SETS ? moves::injectFault : injector::injectFault,
+                                    switch (layer) {
+                                        case REPLICA_SETS -> moves::injectFault;
+                                        case GROUPS ->
+                                            fault -> run.splitRandomGroup(new SplittableRandom(fault.seed()));
+                                        default -> injector::injectFault;
+                                    },
                                     cluster,
                                     endNanos),
                             "chaos-" + layer))
@@ -170,8 +181,8 @@ public final class ChaosCommand implements Callable<Integer> {
         var schedule = new FaultSchedule(types, seed ^ layer.name().hashCode());
         while (!types.isEmpty() && harnessFailures.isEmpty()) {
             Fault fault = schedule.createNextFault();
-            // Moves overlap with every other fault.
-            Lock lock = layer == FaultType.Layer.REPLICA_SETS
+            // Moves and splits overlap with every other fault.
+            Lock lock = layer == FaultType.Layer.REPLICA_SETS || layer == FaultType.Layer.GROUPS
                     ? new ReentrantLock()
                     : fault.type().isExclusive() ? layerLock.writeLock() : layerLock.readLock();
             try {
@@ -203,6 +214,7 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private boolean supportsFault(FaultType type) {
+        if (type == FaultType.SPLIT_GROUP) return allowsSplits;
         // A long run would use up the slots of the shards.
         if (type == FaultType.MOVE_SHARDS) return !usesPostgres && !isSoak;
         return usesPostgres ? ChaosDatabase.supportsFault(type) : type != FaultType.FAIL_OVER_DATABASE;

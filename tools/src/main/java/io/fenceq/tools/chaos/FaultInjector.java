@@ -124,7 +124,8 @@ final class FaultInjector {
                         millis);
             case RESTART_STORES_GRACEFULLY -> restartWithNextTimeoutRate(stores);
             case FAIL_OVER_DATABASE -> throw new IllegalArgumentException("the cluster has no database");
-            case MOVE_SHARDS -> throw new IllegalArgumentException("moves are not a fault of the nodes");
+            case MOVE_SHARDS, SPLIT_GROUP ->
+                throw new IllegalArgumentException(fault.type() + " is not a fault of the nodes");
             case KILL_ALL_NODES -> killNodes(excludeSparedNodes(allNodes), millis);
         }
     }

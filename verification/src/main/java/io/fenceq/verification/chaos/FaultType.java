@@ -37,13 +37,16 @@ public enum FaultType {
     KILL_ALL_NODES(Layer.STORE),
 
     /** Removes the second replica set or adds it again, with commands that overlap and are killed. */
-    MOVE_SHARDS(Layer.REPLICA_SETS);
+    MOVE_SHARDS(Layer.REPLICA_SETS),
+    /** Multiplies the partitions of one ordering group, up to the workload's {@code queues.maxPartitionCount}. */
+    SPLIT_GROUP(Layer.GROUPS);
 
     /** A group of faults that affect the same nodes. */
     public enum Layer {
         BROKERS,
         STORE,
-        REPLICA_SETS
+        REPLICA_SETS,
+        GROUPS
     }
 
     private final Layer layer;

@@ -9,9 +9,11 @@ import static io.fenceq.verification.history.ViolationType.EARLY_HAND_OUT;
 import static io.fenceq.verification.history.ViolationType.LOST_TASK;
 import static io.fenceq.verification.history.ViolationType.REDELIVERED_FINISHED_TASK;
 import static io.fenceq.verification.history.ViolationType.SKIPPED_TASK;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,12 @@ public final class HistoryChecker {
         this.receipts = new ReceiptChecker(tasks, violations, clock);
         this.reads = new ReadChecker(tasks, violations, clock);
         this.operations = new OperatorChecker(tasks, violations, clock);
+    }
+
+    /** Accepts that groups grow to {@code maxPartitionCount}. Call it before the first task. Returns the live counts of tasks by partition index. */
+    public AtomicLongArray allowSplits(int maxPartitionCount) {
+        tasks.allowSplits(maxPartitionCount);
+        return requireNonNull(tasks.getSplitTaskCounts());
     }
 
     public ReceiptChecker getReceipts() {

@@ -15,6 +15,9 @@ final class KeyHistory {
     int unfinishedTaskCount;
 
     int partition = -1;
+    /** The ID of a task in {@link #partition}. */
+    long partitionTaskId;
+
     long highestDeliveredTaskId;
 
     /** Ignores the tasks whose order is undefined. */

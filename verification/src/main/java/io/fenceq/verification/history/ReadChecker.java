@@ -48,7 +48,13 @@ public final class ReadChecker {
 
     public void recordWatermarks(WatermarkRequest request, Queue queue) {
         PartitionHistory[] partitions = tasks.getPartitions(request.queueIndex);
-        if (queue.getPartitionsCount() != partitions.length) {
+        int count = queue.getPartitionsCount();
+        // After a split, a sample has at least the partitions that had a task when it was requested.
+        boolean isBeforeSplit = tasks.getSplitTaskCounts() != null
+                && count > 0
+                && count < partitions.length
+                && request.floors.stream().skip(count).allMatch(floor -> floor.readWatermark() == 0);
+        if (count != partitions.length && !isBeforeSplit) {
             violations.addViolation(
                     ViolationType.UNEXPECTED_ERROR,
                     queue.getPartitionsCount() + " partitions instead of " + partitions.length,
@@ -56,7 +62,7 @@ public final class ReadChecker {
             return;
         }
         checkCounts(queue);
-        for (int index = 0; index < partitions.length; index++) {
+        for (int index = 0; index < count; index++) {
             partitions[index].recordSample(
                     queue.getPartitions(index),
                     request.floors.get(index),

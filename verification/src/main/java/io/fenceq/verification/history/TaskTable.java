@@ -10,6 +10,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ final class TaskTable {
     private final ViolationLog violations;
     private final DispatchListener listener;
 
+    /** The tasks of all queues by their partition index. */
+    private @Nullable AtomicLongArray splitTaskCounts;
+
     TaskTable(
             int queueCount,
             int partitionCount,
@@ -57,6 +62,22 @@ final class TaskTable {
         for (PartitionHistory[] partitions : partitionsByQueue) {
             Arrays.setAll(partitions, index -> new PartitionHistory());
         }
+    }
+
+    /** Call before the first task. */
+    void allowSplits(int maxPartitionCount) {
+        splitTaskCounts = new AtomicLongArray(maxPartitionCount);
+        Arrays.setAll(
+                partitionsByQueue,
+                queue -> Stream.generate(PartitionHistory::new)
+                        .limit(maxPartitionCount)
+                        .toArray(PartitionHistory[]::new));
+    }
+
+    /** Returns null unless groups may be split. Needs no lock. */
+    @Nullable
+    AtomicLongArray getSplitTaskCounts() {
+        return splitTaskCounts;
     }
 
     /** Needs no lock. */
@@ -109,6 +130,7 @@ final class TaskTable {
         task.taskId = taskId;
         task.partition = partition;
         partition.recordCommittedTaskId(taskId);
+        if (splitTaskCounts != null) splitTaskCounts.incrementAndGet(partitionIndex);
         PartitionHistory.Sample sample = partition.getSample();
         if (sample.receivedNanos() < task.calledNanos && taskId <= sample.readWatermark()) {
             violations.addViolation(
@@ -123,11 +145,15 @@ final class TaskTable {
 
     private void checkCommitOrder(TaskHistory task, int partitionIndex) {
         KeyHistory key = task.key;
-        if (key.partition >= 0 && key.partition != partitionIndex) {
+        // A split moves a key only to a higher partition, where its tasks get higher IDs.
+        boolean isMove =
+                splitTaskCounts != null && (partitionIndex > key.partition) == (task.taskId > key.partitionTaskId);
+        if (key.partition >= 0 && key.partition != partitionIndex && !isMove) {
             violations.addViolation(
                     REORDERED_TASK, "its key is in partitions " + key.partition + " and " + partitionIndex, task);
         }
         key.partition = partitionIndex;
+        key.partitionTaskId = task.taskId;
         if (task.taskId <= key.highestDeliveredTaskId && task.findFinalAttemptLimit() < 0) {
             violations.addViolation(
                     REORDERED_TASK, "ID " + key.highestDeliveredTaskId + " of its key was handed out first", task);

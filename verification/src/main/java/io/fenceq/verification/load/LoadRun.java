@@ -1,6 +1,7 @@
 package io.fenceq.verification.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -81,6 +82,7 @@ public final class LoadRun implements AutoCloseable {
     private final ProducerPool producers;
     private final Operator operator;
     private final Workers workers;
+    private final @Nullable GroupSplitter splitter;
     private long measuredStartNanos;
     private long endNanos;
     private int activeFaultCount;
@@ -118,6 +120,9 @@ public final class LoadRun implements AutoCloseable {
                 workload.usesSqs() ? new SqsProducers(context, options.addresses()) : null,
                 unaryClients);
         operator = new Operator(context, clients.get(0));
+        splitter = workload.queues().maxPartitionCount() == 0
+                ? null
+                : new GroupSplitter(context, clients.get(0), this::recordEvent);
         workers = workload.usesSqs()
                 ? new SqsConsumers(context, options.addresses())
                 : unaryClients != null
@@ -195,6 +200,7 @@ public final class LoadRun implements AutoCloseable {
         statistics.setMeasuredWindow(measuredStartNanos, endNanos);
         producers.startLoad(startNanos, endNanos);
         operator.startScenarios();
+        if (splitter != null) splitter.scheduleSplits(monitor);
 
         long secondNanos = SECONDS.toNanos(1);
         for (CpuMeter meter : List.of(serverCpu, generatorCpu, steal)) {
@@ -255,6 +261,11 @@ public final class LoadRun implements AutoCloseable {
     public void replaceWorkers(double fraction, boolean isGraceful, RandomGenerator random) {
         int count = workers.replaceWorkers(fraction, isGraceful, random);
         recordEvent(isGraceful ? "restart " + count + " workers gracefully" : "kill " + count + " workers");
+    }
+
+    /** Starts to split one ordering group, unless it has reached {@code queues.maxPartitionCount}, which must be set. */
+    public void splitRandomGroup(RandomGenerator random) {
+        requireNonNull(splitter).splitRandomGroup(random);
     }
 
     /** Returns the current value of a counter that is kept during the load. */

@@ -50,6 +50,8 @@ final class TaskCodec {
                 workload.hasOperator(),
                 workload.scheduling(),
                 workload.workers().poolCount());
+        // A run that splits its groups needs new ones.
+        if (queues.maxPartitionCount() > 0) settingsHash = (int) runId;
         String workloadPrefix = workload.name() + "-" + Integer.toHexString(settingsHash) + ".";
         queuePrefix = workloadPrefix + "g" + generatorIndex + ".";
         // Generators can share a group, because each has its own ordering keys.

@@ -93,6 +93,8 @@ public record Workload(
             int countPerGroup,
             double zipfExponent,
             int partitionCount,
+            int maxPartitionCount,
+            int splitAfterSeconds,
             long leaseMillis,
             long taskKeyRetentionMillis) {
         public Queues {
@@ -104,6 +106,13 @@ public record Workload(
                     countPerGroup);
             checkRange("queues.zipfExponent", zipfExponent, 0, 10);
             checkRange("queues.partitionCount", partitionCount, 1, Math.min(8192, 10_000_000 / count));
+            checkArgument(
+                    maxPartitionCount % partitionCount == 0,
+                    "queues.maxPartitionCount must be a multiple of queues.partitionCount (%s), but is %s",
+                    partitionCount,
+                    maxPartitionCount);
+            checkRange("queues.maxPartitionCount", maxPartitionCount, 0, Math.min(8192, 10_000_000 / count));
+            checkRange("queues.splitAfterSeconds", splitAfterSeconds, 0, maxPartitionCount == 0 ? 0 : MAX_SECONDS);
             checkRange("queues.leaseMillis", (double) leaseMillis, 100, 12 * 3600 * 1000);
             checkRange("queues.taskKeyRetentionMillis", (double) taskKeyRetentionMillis, 0, MAX_SECONDS * 1000.0);
         }
@@ -212,6 +221,8 @@ public record Workload(
                         Math.min(queues.countPerGroup(), queueCount),
                         queues.zipfExponent(),
                         queues.partitionCount(),
+                        queues.maxPartitionCount(),
+                        queues.splitAfterSeconds(),
                         queues.leaseMillis(),
                         queues.taskKeyRetentionMillis()),
                 keys.withCounts(

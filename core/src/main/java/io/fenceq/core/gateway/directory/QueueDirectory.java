@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,8 @@ public final class QueueDirectory {
     private final Context context;
     private final Router router;
     private final RouteCache routes;
+    private final PartitionRepairs repairs;
+
     private final Map<String, List<Waiter>> waitersByName = new HashMap<>();
 
     /** The catalog's answer to a look-up, while its waiters run. */
@@ -78,6 +81,7 @@ public final class QueueDirectory {
         context = router.context;
         routes = prefetcher.cache;
         fanOutLimiter = new FanOutLimiter(context);
+        repairs = new PartitionRepairs(context, this);
         router.histories.setNewIdListener(routes::clear);
     }
 
@@ -138,16 +142,34 @@ public final class QueueDirectory {
 
     /** Passes on the queue's current descriptor, or fails {@code call}. */
     public void lookUp(Call call, String name, Consumer<QueueDescriptor> onQueue) {
-        var request = ShardRequest.newBuilder()
-                .setLookUpQueue(LookUpQueue.newBuilder().setName(name));
-        callCatalog(call, name, request, queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
+        callCatalog(
+                call,
+                name,
+                createLookUp(name),
+                queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
+    }
+
+    private static ShardRequest.Builder createLookUp(String name) {
+        return ShardRequest.newBuilder().setLookUpQueue(LookUpQueue.newBuilder().setName(name));
     }
 
     /** Like {@link #lookUp}, but every copy of {@code change} finds the same queue, even if its name has been reused. */
     public void lookUpTarget(Call call, String name, Request change, Consumer<QueueDescriptor> onQueue) {
+        lookUpTarget(call, name, change, (queue, firstPartitionCount) -> onQueue.accept(queue));
+    }
+
+    /** Also passes on the partition count that the first copy has found, or 0 if a release before 0.5.0 ran that. */
+    public void lookUpTarget(Call call, String name, Request change, ObjIntConsumer<QueueDescriptor> onQueue) {
         var request = ChangeIds.forLookUp(call, change)
+                .setShard(Context.CATALOG_SHARD)
                 .setLookUpQueue(LookUpQueue.newBuilder().setName(name));
-        callCatalog(call, name, request, queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
+        router.send(
+                call,
+                request,
+                response -> updateRoute(name, response)
+                        .ifPresentOrElse(
+                                queue -> onQueue.accept(queue, response.getFirstPartitionCount()),
+                                () -> failNotFound(call, name)));
     }
 
     /** Sends a request whose answer is the descriptor of queue {@code name}, if it exists. */
@@ -190,6 +212,9 @@ public final class QueueDirectory {
                         queue.getName(),
                         ShardRequest.newBuilder().setEnableLazyPartitions(queue),
                         current -> onState.accept(Optional.of(new QueueState(queue, partitions))));
+            } else if (queue.getStatus() == QueueDescriptor.Status.ACTIVE
+                    && partitions.stream().anyMatch(PartitionStatus::getLacksSplit)) {
+                callCatalog(call, queue.getName(), createLookUp(queue.getName()), onChange);
             } else if (queue.getStatus() == QueueDescriptor.Status.ACTIVE) {
                 onState.accept(Optional.of(new QueueState(queue, partitions)));
             } else {
@@ -232,22 +257,33 @@ public final class QueueDirectory {
             ShardRequest.Builder request,
             Runnable retry,
             Consumer<ShardResponse> onResponse) {
-        router.send(call, request, createPartitionHandler(call, names, retry, onResponse));
+        router.send(call, request, createPartitionHandler(call, names, request, retry, onResponse));
     }
 
     /** Returns the handler with which {@link #callPartition} sends its request. */
     public Consumer<ShardResponse> createPartitionHandler(
-            Call call, List<String> names, Runnable retry, Consumer<ShardResponse> onResponse) {
+            Call call,
+            List<String> names,
+            ShardRequest.Builder request,
+            Runnable retry,
+            Consumer<ShardResponse> onResponse) {
         return response -> {
-            if (response.getRejection() != ShardResponse.Rejection.PARTITION_OUTDATED) {
-                onResponse.accept(response);
-                return;
+            switch (response.getRejection()) {
+                case PARTITION_OUTDATED ->
+                    Subrequests.<String, Boolean>runAll(
+                            names.stream().distinct().toList(),
+                            (name, onRepaired) -> repairs.repairQueue(call, name, () -> onRepaired.accept(true)),
+                            ignored -> retry.run());
+                case ANCESTORS_FIRST ->
+                    new AncestorWalk(
+                                    router,
+                                    call,
+                                    request.build(),
+                                    response,
+                                    createPartitionHandler(call, names, request, retry, onResponse))
+                            .sendToNextShard(response.getPassage());
+                default -> onResponse.accept(response);
             }
-            Subrequests.<String, Optional<QueueState>>runAll(
-                    names.stream().distinct().toList(),
-                    (name, onState) ->
-                            lookUp(call, name, queue -> synchronize(call, queue, SyncPurpose.REPAIR, onState)),
-                    states -> retry.run());
         };
     }
 
@@ -327,7 +363,10 @@ public final class QueueDirectory {
     /** Only a route that was cached from the catalog's response can create partitions in a shard that has had a loss. */
     public QueueRoute toRoute(QueueDescriptor queue) {
         QueueRoute cached = routes.findRoute(queue.getName());
-        return cached != null && cached.queueId() == queue.getQueueId()
+
+        return cached != null
+                        && cached.queueId() == queue.getQueueId()
+                        && cached.partitionCount() == queue.getGroup().getPartitionCount()
                 ? cached
                 : createRoute(queue, ShardResponse.getDefaultInstance());
     }

@@ -232,7 +232,7 @@ public final class PoolSubscriptions {
         return requiredShards.cardinality();
     }
 
-    void onQueueDeleted() {
+    void onRouteOutdated() {
         advanceVersion();
         if (routes == null) return;
         lookUpId++;

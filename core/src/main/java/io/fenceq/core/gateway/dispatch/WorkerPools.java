@@ -191,7 +191,7 @@ public final class WorkerPools implements Router.Listener {
         }
         for (long poolId : frame.getOutdatedPoolIdsList()) {
             WorkerPool pool = registry.findPool(poolId);
-            if (pool != null) pool.subscriptions.onQueueDeleted();
+            if (pool != null) pool.subscriptions.onRouteOutdated();
         }
         for (long sessionId : frame.getMovedSessionIdsList()) closeSession(sessionId);
         for (long probeId : frame.getAnsweredProbeIdsList()) {

@@ -2,6 +2,7 @@ package io.fenceq.core.gateway.feed;
 
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.gateway.feed.FeedCursor.Position;
@@ -20,10 +21,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * One page of a change feed. If the cursor has reached its snapshot of the partitions' end offsets, the listing takes the next
  * snapshot, and waits while that has no event. It then divides the page among the partitions that have events.
+ *
+ * <p>A key that a split moves has committed its last event in the ancestor before its first in the later partition. So a snapshot reads
+ * the generations of partitions newest first, and the pages deliver them oldest first.
  */
 final class EventListing {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
@@ -101,18 +106,20 @@ final class EventListing {
             else if (cursor.positions.size() > group.getPartitionCount())
                 call.fail(ErrorCode.HISTORY_CHANGED, "cursor has more partitions than group=" + group.getName());
             else if (cursor.hasRemainingEvents()) readPage();
-            else takeSnapshot();
+            else takeSnapshot(GroupSplits.countSplits(group), List.of());
         });
     }
 
-    private void takeSnapshot() {
+    private void takeSnapshot(int generation, List<Position> laterPositions) {
+        List<Integer> bounds = GroupSplits.listGenerationBounds(group);
         listings.fanOutLimiter.<Position>runSubrequests(
                 round,
-                group.getPartitionCount(),
-                (partition, onPosition) -> {
-                    ShardRequest.Builder read = createRead(partition);
+                bounds.get(generation + 1) - bounds.get(generation),
+                (index, onPosition) -> {
+                    ShardRequest.Builder read = createRead(bounds.get(generation) + index);
                     // A reader that waits is woken by the partition's real owner.
-                    read.getReadFeedBuilder().setIsLinearizable(request.getWaitMillis() == 0);
+                    read.getReadFeedBuilder()
+                            .setIsLinearizable(request.getWaitMillis() == 0 || !laterPositions.isEmpty());
                     listings.router.send(
                             round,
                             read,
@@ -121,7 +128,13 @@ final class EventListing {
                                     response.getFeedPage().getOffset(),
                                     response.getFeedPage().getEndOffset())));
                 },
-                positions -> {
+                generationPositions -> {
+                    List<Position> positions = Stream.concat(generationPositions.stream(), laterPositions.stream())
+                            .toList();
+                    if (generation > 0) {
+                        takeSnapshot(generation - 1, positions);
+                        return;
+                    }
                     hasOwnSnapshot = true;
                     cursor.positions.clear();
                     cursor.positions.addAll(positions);
@@ -135,7 +148,7 @@ final class EventListing {
         waitTimer.scheduleBy(waitEndNanos);
         for (int partition = 0; partition < cursor.positions.size(); partition++) {
             ShardRequest.Builder watch = createRead(partition);
-            watch.getReadFeedBuilder().setWaits(true);
+            watch.getReadFeedBuilder().setWaits(true).setPartitionCount(group.getPartitionCount());
             watches.add(watch.build());
         }
         // A watch can fail at once, which ends the wait.
@@ -166,19 +179,44 @@ final class EventListing {
                 },
                 pages -> {
                     var result = ListEventsResponse.newBuilder();
-                    for (int index = 0; index < partitions.length; index++)
-                        addEvents(result, partitions[index], pages.get(index));
+                    for (int index = 0;
+                            index < partitions.length && hasReadEarlierGenerations(partitions[index]);
+                            index++) addEvents(result, partitions[index], pages.get(index));
                     reply(result);
                 });
     }
 
+    private boolean hasReadEarlierGenerations(int partition) {
+        return group.getEarlierPartitionCountsList().stream()
+                .allMatch(count -> count > partition || countRemainingEvents(count) == 0);
+    }
+
+    /** Counts in the first {@code partitionCount} partitions. */
+    private long countRemainingEvents(int partitionCount) {
+        return cursor.positions.stream()
+                .limit(partitionCount)
+                .mapToLong(Position::countRemainingEvents)
+                .sum();
+    }
+
+    /** Returns the number of partitions in the first generation that has events, and in as many further ones as fit the page whole. */
+    private int countReadablePartitions(int pageSize) {
+        int readableCount = 0;
+        for (int bound : GroupSplits.listGenerationBounds(group)) {
+            if (countRemainingEvents(readableCount) == 0 || countRemainingEvents(bound) <= pageSize)
+                readableCount = bound;
+        }
+        return readableCount;
+    }
+
     /** Returns each partition's share, in proportion to its remaining events, so that all advance at the same pace. */
     private int[] dividePage() {
+        int pageSize = request.hasPageSize() ? request.getPageSize() : DEFAULT_PAGE_SIZE;
         long[] remainingCounts = cursor.positions.stream()
+                .limit(countReadablePartitions(pageSize))
                 .mapToLong(Position::countRemainingEvents)
                 .toArray();
         double totalCount = LongStream.of(remainingCounts).asDoubleStream().sum();
-        int pageSize = request.hasPageSize() ? request.getPageSize() : DEFAULT_PAGE_SIZE;
         int[] eventCounts = new int[remainingCounts.length];
         int freeCount = pageSize;
         // Rounding up can fill the page early, so no partition is always last.

@@ -75,8 +75,8 @@ final class BatchEnqueue {
             return request.hasOrderingKey() ? request.getOrderingKey() : index;
         }
 
-        int getShard() {
-            return getRoute().getShard(request.hasOrderingKey() ? request.getOrderingKey() : request.getTaskKey());
+        int getShard(QueueRoute groupRoute) {
+            return groupRoute.getShard(request.hasOrderingKey() ? request.getOrderingKey() : request.getTaskKey());
         }
     }
 
@@ -132,11 +132,25 @@ final class BatchEnqueue {
                 ignored -> {
                     List<Task> validTasks = new ArrayList<>(tasks);
                     validTasks.removeIf(task -> results[task.index] != null);
-                    for (List<Task> group : groupTasks(
-                            validTasks, task -> List.of(task.getRoute().groupId(), task.getShard()))) {
-                        sendGroupTasks(group, isInDoubt);
-                    }
+                    for (List<Task> group :
+                            groupTasks(validTasks, task -> task.getRoute().groupId()))
+                        distributeGroupTasks(group, isInDoubt);
                 });
+    }
+
+    /**
+     * The queues of a group can have routes from before and after a split, so the latest places all tasks. The keys of a split
+     * group have requests of their own, because each can still be in another ancestor.
+     */
+    private void distributeGroupTasks(List<Task> tasks, boolean isInDoubt) {
+        QueueRoute latest = tasks.get(0).getRoute();
+        for (Task task : tasks) {
+            if (task.getRoute().countSplits() > latest.countSplits()) latest = task.getRoute();
+        }
+        QueueRoute route = latest;
+        for (List<Task> part :
+                groupTasks(tasks, task -> route.countSplits() > 0 ? task.getKey() : task.getShard(route)))
+            sendGroupTasks(part, route, isInDoubt);
     }
 
     /**
@@ -244,9 +258,8 @@ final class BatchEnqueue {
         return null;
     }
 
-    private void sendGroupTasks(List<Task> tasks, boolean isInDoubt) {
-        Task first = tasks.get(0);
-        var request = ShardRequest.newBuilder().setShard(first.getShard());
+    private void sendGroupTasks(List<Task> tasks, QueueRoute groupRoute, boolean isInDoubt) {
+        var request = ShardRequest.newBuilder().setShard(tasks.get(0).getShard(groupRoute));
         var batch = EnqueueTasksRequest.newBuilder();
         for (Task task : tasks) {
             task.getRoute().addQueueTo(request).addCallIds(batchCall.id + task.index);
@@ -264,7 +277,8 @@ final class BatchEnqueue {
         directory.callPartition(
                 part,
                 queues,
-                request.setRequest(Request.newBuilder().setEnqueueTasks(batch)),
+                request.setSplitCount(groupRoute.countSplits())
+                        .setRequest(Request.newBuilder().setEnqueueTasks(batch)),
                 () -> enqueueTasks(tasks, part.isInDoubt),
                 response -> part.reply(response.getResponse()));
     }

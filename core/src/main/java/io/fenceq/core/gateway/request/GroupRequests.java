@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway.request;
 
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.gateway.directory.FanOutLimiter;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.Router;
@@ -33,7 +34,7 @@ public final class GroupRequests {
     private void callCatalog(Call call, Request request, Consumer<GroupRecord> onGroup) {
         router.send(call, QueueRequests.createCatalogRequest(call, request), response -> {
             call.isInDoubt |= request.hasUpdateGroup();
-            syncFeed(call, response.getGroup(), onGroup);
+            syncFeed(call, response.getGroup(), group -> announceSplit(call, group, () -> onGroup.accept(group)));
         });
     }
 
@@ -53,6 +54,25 @@ public final class GroupRequests {
                                 .setSyncFeed(group),
                         onResponse),
                 responses -> onGroup.accept(group));
+    }
+
+    /** The ancestors refuse earlier routes from then on. Any later request for the group finishes an interrupted announcement. */
+    private void announceSplit(Call call, GroupRecord group, Runnable onAnnounced) {
+        if (GroupSplits.countSplits(group) == 0) {
+            onAnnounced.run();
+            return;
+        }
+        int shardCount = router.context.layout.getShardCount();
+        fanOutLimiter.<ShardResponse>runSubrequests(
+                call,
+                GroupSplits.countAncestors(group),
+                (partition, onResponse) -> router.send(
+                        call,
+                        ShardRequest.newBuilder()
+                                .setShard((group.getFirstShard() + partition) % shardCount)
+                                .setAdoptSplit(group),
+                        onResponse),
+                responses -> onAnnounced.run());
     }
 
     private static Group.Builder describeGroup(GroupRecord group) {

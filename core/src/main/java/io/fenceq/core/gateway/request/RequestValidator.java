@@ -330,10 +330,7 @@ public final class RequestValidator {
                             + " keys, and an independent queue names itself");
         }
         checkName("orderingGroup", creation.getOrderingGroup());
-        if (creation.hasPartitionCount()) {
-            long partitionCount = Integer.toUnsignedLong(creation.getPartitionCount());
-            checkRange("partitionCount", partitionCount, 1, context.layout.getShardCount());
-        }
+        if (creation.hasPartitionCount()) checkPartitionCount(creation.getPartitionCount());
         checkSettings(creation.getSettings());
         checkLabels(creation.getLabelsMap());
     }
@@ -365,8 +362,13 @@ public final class RequestValidator {
         if (!settings.getRateLimit().isEmpty()) checkName("rateLimit", settings.getRateLimit());
     }
 
-    private static void checkGroupUpdate(UpdateGroupRequest update) {
+    private void checkPartitionCount(int partitionCount) {
+        checkRange("partitionCount", Integer.toUnsignedLong(partitionCount), 1, context.layout.getShardCount());
+    }
+
+    private void checkGroupUpdate(UpdateGroupRequest update) {
         checkName("group", update.getGroup());
+        if (update.hasPartitionCount()) checkPartitionCount(update.getPartitionCount());
         if (update.getEventRetentionMillis() != 0)
             checkRange(
                     "eventRetentionMillis",
@@ -465,7 +467,7 @@ public final class RequestValidator {
         if (query.hasToTime())
             checkRange("toTime", query.getToTime(), query.getFromTime(), HistoryRows.MAX_TIME_MILLIS);
         checkPageSize(query.hasPageSize(), query.getPageSize());
-        if (!HistoryRows.isPageToken(query.getPageToken())) {
+        if (!KeyHistoryPage.isPageToken(query.getPageToken())) {
             throw new InvalidRequestException("pageToken=" + abbreviate(query.getPageToken()) + " is malformed");
         }
     }

@@ -10,7 +10,6 @@ import io.fenceq.core.proto.ScanTasks;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.TaskPageToken;
-import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.ListTasksRequest;
 import io.fenceq.protocol.v1.ListTasksResponse;
 import io.fenceq.protocol.v1.RepairAction;
@@ -18,6 +17,7 @@ import io.fenceq.protocol.v1.RepairTasksRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -95,25 +95,24 @@ public final class TaskListings {
             Call call, Request request, ScanTasks query, BiConsumer<QueueRoute, TaskPageToken> onPosition) {
         String name = request.getRepairTasks().getQueue();
         Request identity = createIdentity(call, request.getRepairTasks());
-        directory.lookUpTarget(call, name, identity, queue -> {
+        directory.lookUpTarget(call, name, identity, (queue, partitionCount) -> {
             if (!QueueRequests.checkQueueId(call, request, queue)) return;
             QueueRoute route = directory.toRoute(queue);
             var position = TaskPageToken.newBuilder()
                     .setQueueId(route.queueId())
-                    .setSelectionId(ChangeIds.createRequest(call, identity).getChangeId());
-            if (query.hasOrderingKey())
-                position.setPartition(Partitioning.getPartition(query.getOrderingKey(), route.partitionCount()));
+                    .setSelectionId(ChangeIds.createRequest(call, identity).getChangeId())
+                    .setPartitionCount(partitionCount);
+            List<Integer> partitions = TaskPageScan.listPartitions(route, query, position.build());
+            position.setPartition(partitions.get(0));
             var snapshot = route.addQueueTo(ShardRequest.newBuilder())
                     .setChangeId(position.getSelectionId())
                     .setScanTasks(query.toBuilder().setPageSize(1).setIsSnapshotOnly(true))
                     .build();
             directory.fanOutLimiter.<ShardResponse>runSubrequests(
                     call,
-                    query.hasOrderingKey() ? 1 : route.partitionCount(),
-                    (index, onResponse) -> {
-                        int shard = route.getShard(position.getPartition() + index);
-                        router.send(call, snapshot.toBuilder().setShard(shard), onResponse);
-                    },
+                    partitions.size(),
+                    (index, onResponse) -> router.send(
+                            call, snapshot.toBuilder().setShard(route.getShard(partitions.get(index))), onResponse),
                     responses -> onPosition.accept(route, position.build()));
         });
     }

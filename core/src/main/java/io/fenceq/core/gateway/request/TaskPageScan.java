@@ -14,6 +14,8 @@ import io.fenceq.protocol.v1.TaskStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a listing or a repair, from one partition after the other. */
@@ -113,7 +115,20 @@ final class TaskPageScan {
             return next.setStateIndex(position.getStateIndex() + 1).build();
         next.clearStateIndex().clearMoveId();
         if (response.getHasMovedTasks()) return next.build();
-        if (query.hasOrderingKey() || position.getPartition() + 1 == route.partitionCount()) return null;
-        return next.clearSnapshotId().setPartition(position.getPartition() + 1).build();
+        return listPartitions(route, query, position).stream()
+                .filter(partition -> partition > position.getPartition())
+                .findFirst()
+                .map(partition -> next.clearSnapshotId().setPartition(partition).build())
+                .orElse(null);
+    }
+
+    /** Returns the partitions that can have tasks of the listing or repair, in ascending order. */
+    static List<Integer> listPartitions(QueueRoute route, ScanTasks query, TaskPageToken position) {
+        Stream<Integer> partitions = query.hasOrderingKey()
+                ? route.listLineage(query.getOrderingKey()).stream()
+                : IntStream.range(0, route.partitionCount()).boxed();
+        return partitions
+                .filter(partition -> position.getPartitionCount() == 0 || partition < position.getPartitionCount())
+                .toList();
     }
 }

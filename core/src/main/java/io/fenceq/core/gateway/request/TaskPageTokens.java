@@ -37,8 +37,17 @@ final class TaskPageTokens {
             return;
         }
         directory.resolve(call, queue, position.getQueueId(), route -> {
-            if (position.getPartition() < route.partitionCount()) onPosition.accept(route, position);
-            else refuseToken.run();
+            if (position.getPartition() < route.partitionCount()) {
+                onPosition.accept(route, position);
+                return;
+            }
+            // The gateway that issued the token may have known a later split.
+            directory.lookUp(call, queue, current -> {
+                if (current.getQueueId() == route.queueId()
+                        && position.getPartition() < current.getGroup().getPartitionCount())
+                    onPosition.accept(directory.toRoute(current), position);
+                else refuseToken.run();
+            });
         });
     }
 
@@ -53,6 +62,7 @@ final class TaskPageTokens {
         boolean isInRange = LongStream.of(
                         position.getQueueId() - 1,
                         position.getPartition(),
+                        position.getPartitionCount(),
                         position.getAfterTaskId(),
                         position.getAfterDueMillis(),
                         position.getSnapshotId(),

@@ -45,24 +45,48 @@ public final class TaskRequests {
 
     private void routeToRow(
             Call call, Request request, String queue, String orderingKey, String taskKey, boolean isEnqueuedTaskKey) {
-        directory.resolve(
-                call,
-                queue,
-                request.getExpectedQueueId(),
-                route -> directory.callPartition(
+        Runnable retry = () -> routeToRow(call, request, queue, orderingKey, taskKey, isEnqueuedTaskKey);
+        directory.resolve(call, queue, request.getExpectedQueueId(), route -> {
+            ShardRequest.Builder subrequest = createRowRequest(call, request, route, orderingKey, taskKey)
+                    .setIsEnqueuedTaskKey(isEnqueuedTaskKey);
+            if (route.countSplits() > 0
+                    && !taskKey.isEmpty()
+                    && !request.hasEnqueueTask()
+                    && !request.getGetTask().hasPartition()) {
+                findTask(
                         call,
-                        List.of(queue),
-                        createRowRequest(call, request, route, orderingKey, taskKey)
-                                .setIsEnqueuedTaskKey(isEnqueuedTaskKey),
-                        () -> routeToRow(call, request, queue, orderingKey, taskKey, isEnqueuedTaskKey),
-                        response -> {
-                            long partition =
-                                    Integer.toUnsignedLong(request.getGetTask().getPartition());
-                            if (partition < route.partitionCount()) call.reply(response.getResponse());
-                            else
-                                call.fail(
-                                        ErrorCode.TASK_NOT_FOUND, "queue=" + queue + " has no partition=" + partition);
-                        }));
+                        route,
+                        route.listLineage(orderingKey.isEmpty() ? taskKey : orderingKey),
+                        subrequest.build(),
+                        retry);
+                return;
+            }
+            directory.callPartition(call, List.of(queue), subrequest, retry, response -> {
+                long partition = Integer.toUnsignedLong(request.getGetTask().getPartition());
+                if (partition < route.partitionCount()) call.reply(response.getResponse());
+                else call.fail(ErrorCode.TASK_NOT_FOUND, "queue=" + queue + " has no partition=" + partition);
+            });
+        });
+    }
+
+    /** A task stays in the partition that has created it, so the request goes to each of {@code lineage}, newest first, until one has it. */
+    private void findTask(Call call, QueueRoute route, List<Integer> lineage, ShardRequest request, Runnable retry) {
+        List<Integer> ancestors = lineage.subList(0, lineage.size() - 1);
+        Call part = call.createPart(response -> {
+            if (response.getProblem().getCode() == ErrorCode.TASK_NOT_FOUND && !ancestors.isEmpty())
+                findTask(call, route, ancestors, request, retry);
+            else call.reply(response);
+        });
+        part.isInDoubt = call.isInDoubt;
+        directory.callPartition(
+                part,
+                List.of(route.name()),
+                request.toBuilder().setShard(route.getShard(lineage.get(ancestors.size()))),
+                () -> {
+                    call.isInDoubt = part.isInDoubt;
+                    retry.run();
+                },
+                response -> part.reply(response.getResponse()));
     }
 
     private static ShardRequest.Builder createRowRequest(
@@ -176,11 +200,13 @@ public final class TaskRequests {
         if (route == null) return router.createSubrequest(call, createReceiptRequest(call, request), requestId, reply);
         EnqueueTaskRequest task = request.getEnqueueTask();
         Runnable retry = () -> routeByKey(call, request, task.getQueue(), task.getOrderingKey(), task.getTaskKey());
+        ShardRequest.Builder subrequest =
+                createRowRequest(call, request, route, task.getOrderingKey(), task.getTaskKey());
         return router.createSubrequest(
                 call,
-                createRowRequest(call, request, route, task.getOrderingKey(), task.getTaskKey()),
+                subrequest,
                 requestId,
-                directory.createPartitionHandler(call, List.of(task.getQueue()), retry, reply));
+                directory.createPartitionHandler(call, List.of(task.getQueue()), subrequest, retry, reply));
     }
 
     public void enqueueTask(Call call, Request request) {

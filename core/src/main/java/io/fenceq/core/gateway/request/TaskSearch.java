@@ -99,13 +99,19 @@ public final class TaskSearch {
                     scheduledPartitions.addAll(response.getScheduledPartitionsList());
                     SearchTasksResponse matches = response.getResponse().getSearchTasks();
                     tasks.addAll(matches.getTasksList());
-                    orderingKeys.addAll(matches.getOrderingKeysList());
+                    matches.getOrderingKeysList().forEach(this::addOrderingKey);
                     isAnyShardTruncated |= matches.getTruncated();
                     boolean isTruncated = Math.max(tasks.size(), orderingKeys.size()) > Paging.MAX_SEARCH_MATCHES;
                     if (isTruncated) sendResponse(true);
                     else if (nextShard < shardCount) searchNextShard();
                     else if (pendingCount == 0) searchScheduledTasks();
                 });
+    }
+
+    /** After a split, a key can have a history in several partitions. */
+    private void addOrderingKey(OrderingKeyMatch match) {
+        if (orderingKeys.stream().noneMatch(other -> other.getOrderingGroup().equals(match.getOrderingGroup())))
+            orderingKeys.add(match);
     }
 
     private void searchScheduledTasks() {

@@ -1,6 +1,7 @@
 package io.fenceq.core.gateway.routing;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.proto.LazyQueue;
 import io.fenceq.core.proto.QueueDescriptor;
@@ -15,13 +16,14 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The immutable fields of a queue, which say where its tasks are. */
+/** The fields of a queue that say where its tasks are. Only a split changes them, and owners then refuse the earlier route. */
 public record QueueRoute(
         String name,
         long queueId,
         long groupId,
         int firstShard,
         int partitionCount,
+        List<Integer> earlierPartitionCounts,
         int shardCount,
         @Nullable LazyQueue lazyQueue) {
     /** {@code queue} is in {@code response}, which is from the catalog. */
@@ -33,6 +35,7 @@ public record QueueRoute(
                 group.getGroupId(),
                 group.getFirstShard(),
                 group.getPartitionCount(),
+                List.copyOf(group.getEarlierPartitionCountsList()),
                 shardCount,
                 queue.getHasLazyPartitions() ? createLazyQueue(queue, response) : null);
     }
@@ -51,7 +54,7 @@ public record QueueRoute(
     @CanIgnoreReturnValue
     public ShardRequest.Builder addQueueTo(ShardRequest.Builder request) {
         if (lazyQueue != null) request.addLazyQueues(lazyQueue);
-        return request.addQueueIds(queueId).setGroupId(groupId);
+        return request.addQueueIds(queueId).setGroupId(groupId).setSplitCount(countSplits());
     }
 
     /** Like {@link #addQueueTo}, for the queue of a task's predecessor. */
@@ -66,6 +69,7 @@ public record QueueRoute(
         request.writeRawVarint(queueId);
         request.endMessage(lengthOffset);
         request.writeVarint(ShardRequest.GROUP_ID_FIELD_NUMBER, groupId);
+        request.writeVarint(ShardRequest.SPLIT_COUNT_FIELD_NUMBER, countSplits());
         if (lazyQueue != null) request.writeMessage(ShardRequest.LAZY_QUEUES_FIELD_NUMBER, lazyQueue);
     }
 
@@ -76,6 +80,15 @@ public record QueueRoute(
                 shards.set(route.getShard(partition));
         }
         return shards;
+    }
+
+    public int countSplits() {
+        return earlierPartitionCounts.size();
+    }
+
+    /** Returns the partitions that can have rows of {@code key}, oldest first. */
+    public List<Integer> listLineage(String key) {
+        return GroupSplits.listLineage(Partitioning.getPartition(key, partitionCount), earlierPartitionCounts);
     }
 
     public int getShard(int partition) {

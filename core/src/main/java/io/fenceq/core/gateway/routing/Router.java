@@ -145,7 +145,7 @@ public final class Router {
         return requireNonNull(listener);
     }
 
-    /** Calls {@code onResponse} with a result or PARTITION_OUTDATED. Any other outcome fails {@code call}. */
+    /** Calls {@code onResponse} with a result, or a rejection that concerns the partition. Any other outcome fails {@code call}. */
     public void send(Call call, ShardRequest.Builder request, Consumer<ShardResponse> onResponse) {
         sendSubrequest(createSubrequest(call, request, nextRequestId++, onResponse));
     }

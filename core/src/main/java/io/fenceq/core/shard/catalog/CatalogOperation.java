@@ -78,6 +78,7 @@ public final class CatalogOperation extends RequestOperation {
     private void lookUpQueue(LookUpQueue lookUp) {
         var row = requireQueue(lookUp.getName());
         if (isWaiting() || answerIfRepeated(lookUp.getName(), row.getValue())) return;
+        if (!lookUp.getIsStaleAllowed() && !adoptSplits(row)) return;
         QueueDescriptor queue = row.getValue();
         if (queue != null
                 && lookUp.getSynchronizedVersion() == queue.getVersion()
@@ -96,6 +97,23 @@ public final class CatalogOperation extends RequestOperation {
         }
     }
 
+    /** A split changes only its group's row, which any number of queues then copy. Returns false if the operation must wait. */
+    private boolean adoptSplits(MessageRow<QueueDescriptor> row) {
+        QueueDescriptor queue = row.getValue();
+        if (queue == null || queue.getStatus() != Status.ACTIVE) return true;
+        var groupRow = requireGroup(queue.getGroup().getName());
+        if (isWaiting()) return false;
+        GroupRecord group = requireNonNull(groupRow.getValue());
+        if (group.getPartitionCount() > queue.getGroup().getPartitionCount()) {
+            QueueDescriptor next = createNextVersion(queue)
+                    .setGroup(group.toBuilder().clearQueueCount())
+                    .build();
+            row.setValue(next);
+            shard.listener.onQueueCreated(next);
+        }
+        return true;
+    }
+
     private void createQueue(CreateQueueRequest creation) {
         var queueRow = requireQueue(creation.getQueue());
         var groupRow = requireGroup(creation.getOrderingGroup());
@@ -107,7 +125,9 @@ public final class CatalogOperation extends RequestOperation {
         String conflict = existing == null ? null : findDifference(existing, creation);
         if (group != null
                 && creation.hasPartitionCount()
-                && creation.getPartitionCount() != group.getPartitionCount()) {
+                && creation.getPartitionCount() != group.getPartitionCount()
+                // A split does not make an application's unchanged declaration fail.
+                && !group.getEarlierPartitionCountsList().contains(creation.getPartitionCount())) {
             conflict = "orderingGroup=" + group.getName() + " has partitionCount=" + group.getPartitionCount()
                     + ", not " + creation.getPartitionCount();
         }
@@ -381,8 +401,13 @@ public final class CatalogOperation extends RequestOperation {
     }
 
     private void replyWithQueue(@Nullable QueueDescriptor queue) {
-        recordOutcome(ChangeRecord.newBuilder().setQueueId(queue == null ? 0 : queue.getQueueId()));
+        QueueDescriptor found = requireNonNullElse(queue, QueueDescriptor.getDefaultInstance());
+        recordOutcome(ChangeRecord.newBuilder()
+                .setQueueId(found.getQueueId())
+                .setPartitionCount(found.getGroup().getPartitionCount()));
         ShardResponse.Builder response = ShardResponse.newBuilder().setIsLazyCreation(isLazyCreation);
+        if (change != null)
+            response.setFirstPartitionCount(requireNonNull(change.getOutcome()).getPartitionCount());
         replyAfterCommit(queue == null ? response : response.addQueues(queue));
     }
 }

@@ -17,6 +17,8 @@ import io.fenceq.protocol.v1.UpdateGroupRequest;
 
 /** Reads or changes the catalog's row of an ordering group. The answer is the resulting row. */
 public final class GroupOperation extends RequestOperation {
+    private final GroupSplitter splitter = new GroupSplitter(this);
+
     public GroupOperation(Shard shard, ShardCall call) {
         super(shard, call);
     }
@@ -32,7 +34,12 @@ public final class GroupOperation extends RequestOperation {
         if (isWaiting()) return;
         if (change != null && change.getOutcome() == null) {
             GroupRecord previous = row.getValue();
-            if (previous != null) row.setValue(updateFeed(previous, clientRequest.getUpdateGroup()));
+
+            if (previous != null) {
+                GroupRecord next = splitter.splitGroup(previous);
+                if (next == null) return;
+                row.setValue(updateFeed(next, clientRequest.getUpdateGroup()));
+            }
             recordChange(change, ChangeRecord.newBuilder().setQueueId(previous == null ? 0 : previous.getGroupId()));
         }
         GroupRecord group = row.getValue();

@@ -2,6 +2,7 @@ package io.fenceq.core.shard.catalog;
 
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.CatalogRecord;
@@ -86,7 +87,7 @@ public final class GroupPlacement {
     static @Nullable NamespaceRecord removeGroup(
             GroupRecord group, @Nullable NamespaceRecord namespace, CatalogRecord.Builder catalog) {
         if (namespace == null) return null;
-        long removedCount = Math.min(group.getPartitionCount(), namespace.getPartitionCount());
+        long removedCount = Math.min(GroupSplits.getFirstPartitionCount(group), namespace.getPartitionCount());
         catalog.setPartitionCount(catalog.getPartitionCount() - removedCount);
         long remainingCount = namespace.getPartitionCount() - removedCount;
         return remainingCount == 0

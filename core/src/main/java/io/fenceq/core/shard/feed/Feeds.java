@@ -71,6 +71,12 @@ public final class Feeds {
         return feed;
     }
 
+    /** Ends the waits of the group's readers, which must also watch its new partitions. */
+    public void wakeReaders(long groupId) {
+        Feed feed = feedsByGroupId.get(groupId);
+        if (feed != null) storage.waiters.wakeAfterCommit(feed);
+    }
+
     /** Records an event of the current step of an unfinished or dead-lettered task. */
     public void recordTaskEvent(
             TaskRow task, QueuePartition partition, TaskEvent.Type type, ByteString actor, String detail) {

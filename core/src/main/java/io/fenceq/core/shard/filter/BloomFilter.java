@@ -2,7 +2,11 @@ package io.fenceq.core.shard.filter;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 
 /**
  * A Bloom filter that sets four bits of one word per hash, so that an operation has one cache miss. The rate of false
@@ -24,6 +28,28 @@ final class BloomFilter {
         checkArgument(byteCount >= Long.BYTES && byteCount <= MAX_BYTES, "byteCount=%s", byteCount);
         wordCount = (int) (byteCount / Long.BYTES);
         chunks = new long[(wordCount - 1) / CHUNK_WORDS + 1][];
+    }
+
+    /** For a filter of one chunk. */
+    static BloomFilter createAllocated(long byteCount) {
+        var filter = new BloomFilter(byteCount);
+        checkArgument(filter.allocateChunk(), "byteCount=%s exceeds one chunk", byteCount);
+        return filter;
+    }
+
+    /** The result does not know its {@link #getHashCount}. */
+    static BloomFilter decodeWords(ByteString words) {
+        BloomFilter filter = createAllocated(words.size());
+        words.asReadOnlyByteBuffer().asLongBuffer().get(filter.chunks[0]);
+        return filter;
+    }
+
+    /** The result is stored, so the functions that select a hash's bits are part of the row format. */
+    ByteString encodeWords() {
+        ByteBuffer words = ByteBuffer.allocate(Math.toIntExact(getByteCount()));
+        LongBuffer output = words.asLongBuffer();
+        for (long[] chunk : chunks) output.put(chunk);
+        return UnsafeByteOperations.unsafeWrap(words);
     }
 
     /** Returns whether that was the last chunk. */

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.filter;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -7,7 +8,9 @@ import io.fenceq.core.lease.ShardReader;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
+import io.fenceq.core.proto.StreamPosition;
 import io.fenceq.store.Mutations;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,9 @@ public final class KeyFilters {
     public interface ShardRows {
         /** Returns whether the row is in memory, and is not waiting for its read. */
         boolean isLoaded(byte table, RowDigest digest);
+
+        /** Returns the tasks and ordering keys that are in memory and exist. */
+        List<RowDigest> listExistingRows();
 
         long countUnretiredTasks();
     }
@@ -59,7 +65,7 @@ public final class KeyFilters {
         return retiredKeys.preloadMemory(digest);
     }
 
-    /** Call when the row of a completed or cancelled task is encoded. */
+    /** Call when the row of a completed or cancelled task, of a discarded task key or of a deduplication ID is encoded. */
     public void recordRetiredTask(RowDigest digest, long expiresAtMillis) {
         retiredKeys.addTask(digest, expiresAtMillis);
     }
@@ -82,6 +88,16 @@ public final class KeyFilters {
     /** Call after the rows of the same commit have been encoded. */
     public void encodeChanges(Mutations.Builder mutations) {
         retiredKeys.encodeChanges(mutations);
+    }
+
+    /** Returns KeySummary.filters, or null if the filters lack rows or are too large. Call it after {@link #encodeChanges}. */
+    public @Nullable List<ByteString> summarizeUnretiredRows() {
+        return unloadedRows.summarizeRows();
+    }
+
+    /** Returns a position before which the log has all hashes so far and no longer changes. Call it after {@link #encodeChanges}. */
+    public StreamPosition closeLogStreams() {
+        return retiredKeys.closeStreams();
     }
 
     /** The shard's reader is closed. */

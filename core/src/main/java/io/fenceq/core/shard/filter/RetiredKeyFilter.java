@@ -6,6 +6,7 @@ import static io.fenceq.core.common.Context.SECOND;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.StreamPosition;
 import io.fenceq.store.Mutations;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -19,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: {@link #filter} has the hash of every unexpired retired task whose row has been encoded.
  */
 final class RetiredKeyFilter {
-    private static final int PREFERRED_BITS_PER_KEY = 20;
+    static final int PREFERRED_BITS_PER_KEY = 20;
     /** A filter that has fallen to this size is replaced. */
     private static final int FULL_BITS_PER_KEY = 10;
     /** With less memory, most batches would need a read anyway. */
-    private static final int MIN_BITS_PER_KEY = 5;
+    static final int MIN_BITS_PER_KEY = 5;
 
     private static final int MIN_SEGMENTS_PER_FILTER = 8;
     private static final long MIN_RELOAD_INTERVAL_NANOS = 10 * SECOND;
@@ -91,6 +92,11 @@ final class RetiredKeyFilter {
         replaceFilter(null);
         loader.budget().releaseFilter(nextFilter);
         nextFilter = null;
+    }
+
+    StreamPosition closeStreams() {
+        log.closeStreams();
+        return log.getNextPosition();
     }
 
     private void addNewHashes(@Nullable BloomFilter target) {

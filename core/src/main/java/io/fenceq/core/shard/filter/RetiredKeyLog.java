@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.StreamPosition;
 import io.fenceq.store.Mutations;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -56,6 +57,23 @@ public final class RetiredKeyLog {
         return ByteBuffer.wrap(key).getLong(1);
     }
 
+    /** Returns whether the stream of {@code key} was created before {@code limit}. */
+    static boolean isBefore(byte[] key, StreamPosition limit) {
+        ByteBuffer input = ByteBuffer.wrap(key).position(1 + Long.BYTES);
+        long epoch = input.getLong();
+        return epoch != limit.getTenureEpoch()
+                ? epoch < limit.getTenureEpoch()
+                : input.getInt() < limit.getStreamNumber();
+    }
+
+    /** Returns the key of the row {@code rowIndex} of the stream that has the count row {@code countKey}. */
+    static byte[] createHashesKey(byte[] countKey, long rowIndex) {
+        return ByteBuffer.wrap(countKey.clone())
+                .put(0, RowKeys.RETIRED_HASHES)
+                .putLong(countKey.length - Long.BYTES, rowIndex)
+                .array();
+    }
+
     static long parseHashCount(byte[] value) {
         return Longs.fromByteArray(value);
     }
@@ -99,6 +117,13 @@ public final class RetiredKeyLog {
         for (Stream stream : openStreams)
             checkState(stream.hashes.size() == stream.writtenHashCount, "stream=%s is being written", stream.number);
         openStreams.clear();
+    }
+
+    StreamPosition getNextPosition() {
+        return StreamPosition.newBuilder()
+                .setTenureEpoch(tenureEpoch)
+                .setStreamNumber(streamCount)
+                .build();
     }
 
     private final class Stream {

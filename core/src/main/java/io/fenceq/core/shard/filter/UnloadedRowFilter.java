@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.filter;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -10,6 +11,7 @@ import io.fenceq.store.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,12 @@ final class UnloadedRowFilter {
     private static final int GROWTH_FACTOR = 4;
     /** A load reads an index row and the row of each task. */
     private static final int READS_PER_TASK = 2;
+
+    /** A summary is one row, which each owner of a later partition reads. */
+    private static final int MAX_SUMMARY_BYTES = 1 << 20;
+
+    /** Each false positive of a summary costs three further requests. */
+    private static final int SUMMARY_BYTES_PER_ROW = 4;
 
     private enum State {
         UNLOADED,
@@ -74,6 +82,21 @@ final class UnloadedRowFilter {
     /** A lease changes a task's index without the row of its ordering key. */
     void recordTaskChange(RowDigest orderingKey) {
         if (state == State.LOADING) addUnlessLoaded(RowKeys.KEY, orderingKey);
+    }
+
+    /** Returns encoded filters that have the rows in memory too, or null. */
+    @Nullable
+    List<ByteString> summarizeRows() {
+        long freeBytes = MAX_SUMMARY_BYTES
+                - levels.stream().mapToLong(BloomFilter::getByteCount).sum();
+        if (state != State.COMPLETE || freeBytes < Long.BYTES) return null;
+        List<RowDigest> digests = rows.listExistingRows();
+        BloomFilter loadedRows = BloomFilter.createAllocated(
+                Math.min(freeBytes, Long.BYTES + (long) SUMMARY_BYTES_PER_ROW * digests.size()));
+        for (RowDigest digest : digests) loadedRows.addHash(digest.low());
+        return Stream.concat(Stream.of(loadedRows), levels.stream())
+                .map(BloomFilter::encodeWords)
+                .toList();
     }
 
     void close() {

@@ -28,6 +28,7 @@ import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.DataLossRow;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.core.shard.split.Splits;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.FailTaskRequest;
@@ -60,6 +61,7 @@ public final class TaskLifecycle implements DeadlineHandler {
     private final ShardStorage storage;
     private final Partitions partitions;
     private final DataLossRow dataLoss;
+    private final Splits splits;
     private final ReplayMonitor replay;
     private final RowKeys rowKeys;
     private final KeyHistoryWriter history;
@@ -71,12 +73,14 @@ public final class TaskLifecycle implements DeadlineHandler {
             OperationScheduler operations,
             DataLossRow dataLoss,
             Feeds feeds,
+            Splits splits,
             ForeignShardReader foreignReader,
             RowKeys rowKeys,
             LeaseBudget leaseBudget) {
         this.storage = storage;
         this.partitions = partitions;
         this.dataLoss = dataLoss;
+        this.splits = splits;
         this.rowKeys = rowKeys;
         history = new KeyHistoryWriter(storage);
         events = new TaskEvents(storage.context, partitions, feeds);
@@ -570,8 +574,10 @@ public final class TaskLifecycle implements DeadlineHandler {
     private void setState(TaskRow task, TaskState state, long deadlineMillis) {
         QueuePartition partition = partitions.getPartition(task);
         QueuePartition origin = task.record.originQueueId == 0 ? partition : partitions.getOriginPartition(task);
+        boolean isNewState = state != task.getState();
         origin.counters.moveOwnTask(task.getState(), state);
         setStepState(task, partition, state, deadlineMillis);
+        if (isNewState) splits.recordStateChange(partition.getDescriptor().getGroup(), task);
     }
 
     private void setStepState(TaskRow task, QueuePartition partition, TaskState state, long deadlineMillis) {

@@ -2,11 +2,13 @@ package io.fenceq.core.shard.partition;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.proto.PartitionRecordOrBuilder;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.shard.storage.ShardStorage;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +30,14 @@ public final class EvictedQueue {
     public final String name;
     public final long groupId;
     public final String groupName;
-    public final int partitionCount;
     public final int firstShard;
+
+    // Of the latest descriptor with which a partition was evicted.
+    public int partitionCount;
+    public List<Integer> earlierPartitionCounts;
+
     private final EvictedQueues queues;
-    private final BitSet flags = new BitSet();
+    private BitSet flags = new BitSet();
     private int nextLoadIndex;
     private EvictedBacklog backlog = new EvictedBacklog(this);
     /** The shard from which the backlog has its age, or -1. */
@@ -49,7 +55,19 @@ public final class EvictedQueue {
         groupId = descriptor.getGroup().getGroupId();
         groupName = descriptor.getGroup().getName();
         partitionCount = descriptor.getGroup().getPartitionCount();
+        earlierPartitionCounts = descriptor.getGroup().getEarlierPartitionCountsList();
         firstShard = descriptor.getGroup().getFirstShard();
+    }
+
+    void adoptSplits(GroupRecord group) {
+        if (group.getPartitionCount() <= partitionCount) return;
+        var movedFlags = new BitSet();
+        flags.stream()
+                .forEach(
+                        bit -> movedFlags.set(bit / partitionCount * group.getPartitionCount() + bit % partitionCount));
+        flags = movedFlags;
+        partitionCount = group.getPartitionCount();
+        earlierPartitionCounts = group.getEarlierPartitionCountsList();
     }
 
     /** Returns whether loading a partition would probably yield a task that can be handed out. */

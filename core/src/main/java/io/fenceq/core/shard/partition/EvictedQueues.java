@@ -75,7 +75,10 @@ public final class EvictedQueues {
     }
 
     EvictedQueue getOrAddQueue(QueueDescriptor descriptor) {
-        return queuesById.computeIfAbsent(descriptor.getQueueId(), queueId -> new EvictedQueue(this, descriptor));
+        EvictedQueue queue =
+                queuesById.computeIfAbsent(descriptor.getQueueId(), queueId -> new EvictedQueue(this, descriptor));
+        queue.adoptSplits(descriptor.getGroup());
+        return queue;
     }
 
     /** Call after changing the flags of {@code queue}. */

@@ -2,7 +2,8 @@ package io.fenceq.core.shard.partition;
 
 /** What the partitions of a shard tell their broker. */
 public interface PartitionListener {
-    void onPartitionDeleted(QueuePartition partition);
+    /** The queue is being deleted or has been split, so its subscribers may need other shards. */
+    void onRouteOutdated(QueuePartition partition);
 
     /** The partition has left memory. */
     void onPartitionRemoved(QueuePartition partition);

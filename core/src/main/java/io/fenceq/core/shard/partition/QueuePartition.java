@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.admission.PrepaidHandOuts;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
@@ -174,8 +175,8 @@ public final class QueuePartition extends Row {
     }
 
     public int getIndex() {
-        return Math.floorMod(
-                storage.getShardId() - descriptor.getGroup().getFirstShard(), storage.context.layout.getShardCount());
+        return GroupSplits.getPartitionIndex(
+                descriptor.getGroup(), storage.getShardId(), storage.context.layout.getShardCount());
     }
 
     public boolean isAbsent() {
@@ -251,7 +252,7 @@ public final class QueuePartition extends Row {
         markChanged();
         readyTasks.onSettingsChanged();
         // From the start of a deletion on, because the name can be reused before the tombstone arrives.
-        if (!acceptsTasks()) partitions.listener.onPartitionDeleted(this);
+        if (!acceptsTasks()) partitions.listener.onRouteOutdated(this);
     }
 
     /** Release 0.4.0 wrote descriptors without has_redrive_policy. */

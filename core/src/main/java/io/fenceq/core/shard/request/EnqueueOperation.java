@@ -13,12 +13,15 @@ import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.DeduplicationRecord;
+import io.fenceq.core.proto.Passage;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.filter.AncestorFilter;
 import io.fenceq.core.shard.lifecycle.TaskLifecycle;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.DeduplicationRow;
+import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.EnqueueResult;
@@ -59,10 +62,16 @@ final class EnqueueOperation extends RequestOperation {
         @Nullable
         Problem refusal;
 
+        /** What the ancestors of a split group's partition know of the task. */
+        final Passage.Task inherited;
+
         /** Requires the task's rows. */
         Item(NewTask newTask, int index) {
             RowKeys rowKeys = shard.resources.rowKeys;
             this.newTask = newTask;
+            inherited = index < request.getPassage().getTasksCount()
+                    ? request.getPassage().getTasks(index)
+                    : Passage.Task.getDefaultInstance();
             long queueId = newTask.queueId;
             partition = requirePartition(queueId);
             task = requireNewTask(partition, newTask.getTaskRow(rowKeys));
@@ -81,6 +90,24 @@ final class EnqueueOperation extends RequestOperation {
                     : null;
         }
 
+        boolean isNewTaskKey() {
+            return !task.exists() && findDiscard(this) == null && !inherited.hasResponse();
+        }
+
+        boolean mayHaveRowsIn(AncestorFilter ancestor) {
+            return (keyRow != null && ancestor.mayHaveKey(keyRow))
+                    || ancestor.mayHaveTask(task.digest)
+                    || mayHaveWindowIn(ancestor, deduplication)
+                    || mayHaveWindowIn(ancestor, alternateDeduplication)
+                    || (predecessor != null
+                            && !predecessor.isCommitted()
+                            && ancestor.mayHaveTask(predecessor.getTaskDigest()));
+        }
+
+        private static boolean mayHaveWindowIn(AncestorFilter ancestor, @Nullable DeduplicationRow window) {
+            return window != null && ancestor.mayHaveTask(RowDigest.fromRowKey(window.getKey()));
+        }
+
         boolean isCreatedByOwnCall() {
             return task.exists() && task.record.getFullEnqueueCallId() == newTask.getFullCallId();
         }
@@ -88,6 +115,8 @@ final class EnqueueOperation extends RequestOperation {
 
     private final Item[] items;
     private boolean hasDeduplication;
+    /** Present if the key has left this partition, which then creates nothing. */
+    private @Nullable KeyCustody formerCustody;
 
     EnqueueOperation(Shard shard, ShardCall call) {
         super(shard, call);
@@ -166,12 +195,65 @@ final class EnqueueOperation extends RequestOperation {
         if (isWaiting()
                 || !checkPartitions()
                 || !requireAppends()
+                || (call.splitCount > 0 && !checkCustody())
                 || !checkTransitTime()
                 || !checkCallOrder()
                 || !checkWindowEnds()
                 || !checkTaskKeys()) return;
-        if (call.isBatch) replyAfterCommit(Response.ENQUEUE_TASKS_FIELD_NUMBER, this::enqueueBatch);
+        if (formerCustody != null) formerCustody.passOn(createPassage());
+        else if (call.isBatch) replyAfterCommit(Response.ENQUEUE_TASKS_FIELD_NUMBER, this::enqueueBatch);
         else replyAfterCommit(Response.ENQUEUE_TASK_FIELD_NUMBER, output -> enqueue(items[0], output));
+    }
+
+    /** In a split group, the tasks of one request have the same ordering key, or it has one task. */
+    private boolean checkCustody() {
+        Item first = items[0];
+        for (Item item : items)
+            checkState(
+                    item == first || (item.keyRow != null && item.keyRow.equals(first.keyRow)),
+                    "an enqueue into the split groupId=%s has several keys",
+                    call.groupId);
+        var custody = new KeyCustody(
+                this, first.partition, first.keyRow == null ? first.newTask.taskKey : first.newTask.orderingKey);
+        KeyRow key = first.keyRow == null ? null : (KeyRow) shard.storage.rows.getLoadedRow(RowKeys.KEY, first.keyRow);
+        if (!custody.checkAncestors(this::mayHaveRowsIn, (key != null && key.exists()) || hasAllTasks())
+                || !custody.checkReservations(key)) return false;
+        if (custody.hasLeft(key)) formerCustody = custody;
+        else if (hasDeduplication) custody.recordDeduplication();
+        return true;
+    }
+
+    private boolean hasAllTasks() {
+        for (Item item : items) {
+            if (!item.task.exists() || item.task.record.contentDigest != item.contentDigest) return false;
+        }
+        return true;
+    }
+
+    private boolean mayHaveRowsIn(AncestorFilter ancestor) {
+        for (Item item : items) {
+            if (item.mayHaveRowsIn(ancestor)) return true;
+        }
+        return false;
+    }
+
+    private Passage.Builder createPassage() {
+        Passage.Builder passage = request.getPassage().toBuilder().clearTasks().setIsBeforeLoss(isBeforeLoss());
+        for (Item item : items) {
+            Passage.Task.Builder found = item.inherited.toBuilder();
+            DeduplicationRow window = findOpenWindow(item);
+            if (!item.isNewTaskKey()) {
+                var response = new FieldWriter();
+                enqueue(item, response);
+                found.setResponse(response.toByteString());
+            } else if (window != null) {
+                found.setWindow(window.record.toBuilder().setPartition(item.partition.getIndex()));
+            }
+            if (item.predecessor != null && (item.isCreatedByOwnCall() || item.predecessor.isCommitted()))
+                found.setHasPredecessor(true);
+            passage.addTasks(found);
+        }
+        return passage;
     }
 
     /** Writes an EnqueueTasksResponse. */
@@ -211,16 +293,22 @@ final class EnqueueOperation extends RequestOperation {
 
     /** Only duplicates pass: a lost task can belong between a duplicate and the next task of the request. */
     private boolean checkCallOrder() {
-        if (!shard.dataLoss.isBeforeLoss(call) || Arrays.stream(items).allMatch(item -> item.task.exists()))
+        if (!isBeforeLoss()
+                || formerCustody != null
+                || Arrays.stream(items).allMatch(item -> item.task.exists() || item.inherited.hasResponse()))
             return true;
         replyAfterCommit(Response.newBuilder().setProblem(Problems.PRECEDES_DATA_LOSS));
         return false;
     }
 
+    private boolean isBeforeLoss() {
+        return shard.dataLoss.isBeforeLoss(call) || request.getPassage().getIsBeforeLoss();
+    }
+
     /** A change of owner loses a little shard time, so a window's end can be uncertain for that long. */
     private boolean checkWindowEnds() {
         for (Item item : items) {
-            DeduplicationRow window = item.task.exists() || findDiscard(item) != null ? null : findOpenWindow(item);
+            DeduplicationRow window = item.isNewTaskKey() ? findOpenWindow(item) : null;
             if (window != null && window.mayHaveEnded() && window.getRemainingShardMillis() <= MAX_WINDOW_WAIT_MILLIS) {
                 reject(ShardResponse.Rejection.TOO_EARLY);
                 return false;
@@ -245,11 +333,11 @@ final class EnqueueOperation extends RequestOperation {
     /** Refuses each task that cannot be applied, with all of its ordering key. Answers, and returns false, if none is left. */
     private boolean checkTaskKeys() {
         for (Item item : items) {
-            if (item.predecessor != null && !followsPredecessor(item, item.predecessor))
+            if (item.predecessor != null && formerCustody == null && !followsPredecessor(item, item.predecessor))
                 refuseKey(item, ErrorCode.PREDECESSOR_MISSING, item.predecessor.describeAbsence());
         }
         for (Item item : items) {
-            if (item.task.exists() || findDiscard(item) != null) continue;
+            if (!item.isNewTaskKey() || formerCustody != null) continue;
             checkDueTime(item, "runAt", item.newTask.options.getRunAt());
             checkDueTime(item, "scheduleAt", item.newTask.options.getScheduleAt());
         }
@@ -276,7 +364,7 @@ final class EnqueueOperation extends RequestOperation {
             }
         }
         for (Item item : items) {
-            if (item.refusal == null && !item.task.exists() && findDiscard(item) == null) checkNewTaskKey(item);
+            if (item.refusal == null && item.isNewTaskKey()) checkNewTaskKey(item);
         }
         Problem refusal = items[0].refusal;
         if (refusal == null || !Arrays.stream(items).allMatch(item -> Objects.equals(refusal, item.refusal)))
@@ -288,7 +376,7 @@ final class EnqueueOperation extends RequestOperation {
 
     /** The task that this call has created passed the check then, even if its predecessor has expired since. */
     private boolean followsPredecessor(Item item, PredecessorCheck predecessor) {
-        if (item.isCreatedByOwnCall() || predecessor.isCommitted()) return true;
+        if (item.isCreatedByOwnCall() || item.inherited.getHasPredecessor() || predecessor.isCommitted()) return true;
         // An earlier task with the same ordering key commits together with this one, or neither does.
         for (Item earlier : items) {
             if (earlier == item) break;
@@ -308,7 +396,7 @@ final class EnqueueOperation extends RequestOperation {
 
     private void checkNewTaskKey(Item item) {
         DeduplicationRow window = findOpenWindow(item);
-        if (window == null && shard.tenure.isStoreSpaceLow()) {
+        if (window == null && shard.tenure.isStoreSpaceLow() && formerCustody == null && !item.inherited.hasWindow()) {
             shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
             refuseKey(
                     item, ErrorCode.OVERLOADED, "the store's disk is nearly full; workers can still drain the queues");
@@ -370,16 +458,23 @@ final class EnqueueOperation extends RequestOperation {
     private @Nullable DeduplicationRecord discardIfDuplicate(Item item) {
         DeduplicationRecord discard = findDiscard(item);
         DeduplicationRow window = findOpenWindow(item);
-        if (discard != null || window == null) return discard;
+        if (discard != null || (window == null && !item.inherited.hasWindow())) return discard;
         DeduplicationRow discardedTaskKey = requireNonNull(item.discardedTaskKey);
         discardedTaskKey.recordDiscard(
-                window, item.contentDigest, shard.lifecycle.getRetentionEndMillis(item.partition));
+                item.task,
+                window == null ? item.inherited.getWindow() : window.record,
+                item.contentDigest,
+                shard.lifecycle.getRetentionEndMillis(item.partition));
         item.partition.recordDiscardedTaskKey();
         return discardedTaskKey.record;
     }
 
     /** Writes an EnqueueTaskResponse. */
     private void enqueue(Item item, FieldWriter output) {
+        if (item.inherited.hasResponse() && !item.task.exists()) {
+            output.writeRawBytes(item.inherited.getResponse());
+            return;
+        }
         DeduplicationRow deduplication = item.deduplication;
         // A client may repeat its call ID, and only one of its requests may report the task as new.
         boolean isApplied = call.isInDoubt && item.newTask.options.getCallId() == 0 && item.isCreatedByOwnCall();
@@ -388,7 +483,7 @@ final class EnqueueOperation extends RequestOperation {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
             output.writeFields(EnqueueTaskResponse.newBuilder()
                     .setTaskId(original.getTaskId())
-                    .setPartition(item.partition.getIndex())
+                    .setPartition(original.hasPartition() ? original.getPartition() : item.partition.getIndex())
                     .setDuplicate(true)
                     .setOriginal(OriginalTask.newBuilder().setTaskKey(original.getTaskKey()))
                     .build());
@@ -402,6 +497,7 @@ final class EnqueueOperation extends RequestOperation {
             if (deduplication != null) {
                 deduplication.openWindow(
                         item.task, item.newTask.options.getDeduplication().getWindowMillis());
+                shard.splits.recordDeduplication(item.partition.getDescriptor().getGroup());
             }
         }
         output.writeVarint(EnqueueTaskResponse.TASK_ID_FIELD_NUMBER, item.task.record.getFirstTaskId());

@@ -11,6 +11,7 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.feed.Feed;
+import io.fenceq.core.shard.split.Split;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GroupEvent;
 import io.fenceq.protocol.v1.ListEventsResponse;
@@ -68,9 +69,17 @@ final class FeedOperation extends RequestOperation {
             failAfterCommit(ErrorCode.INVALID_ARGUMENT, "cursor was not issued by this cluster");
         } else if (read.getMaxEvents() > 0 || (!read.hasOffset() && endOffset > 0)) {
             scanRows();
-        } else if (!read.getWaits() || read.getOffset() < endOffset || !WaitingRequests.trySuspend(shard, call, feed)) {
+        } else if (!read.getWaits()
+                || read.getOffset() < endOffset
+                || isSplitSinceLookUp()
+                || !WaitingRequests.trySuspend(shard, call, feed)) {
             replyWithPage(FeedPage.newBuilder().setOffset(read.getOffset()));
         }
+    }
+
+    private boolean isSplitSinceLookUp() {
+        Split split = shard.splits.findSplit(read.getGroupId());
+        return split != null && split.group.getPartitionCount() > read.getPartitionCount();
     }
 
     private void scanRows() {

@@ -1,5 +1,7 @@
 package io.fenceq.core.shard.request;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.format.RowKeys;
@@ -42,10 +44,14 @@ final class OrderingKeyOperation extends RequestOperation {
         KeyRow key = requireKey(shard.resources.rowKeys.forOrderingKey(groupId, orderingKey));
         ChangeRow change = requireOwnChange();
         if (isWaiting()) return;
+        boolean isRepeat = change != null && change.getOutcome() != null;
+        if (call.splitCount > 0
+                && !isRepeat
+                && !checkCustody(new KeyCustody(this, partition, orderingKey.getBytes(UTF_8)), key)) return;
         if (clientRequest.hasGetOrderingKey()) {
             describeKey(key, clientRequest.getGetOrderingKey());
         } else {
-            if (change == null || change.getOutcome() == null) {
+            if (!isRepeat) {
                 var update = clientRequest.getUpdateOrderingKey();
                 boolean wasPaused = key.isPaused;
                 shard.lifecycle.setKeyPaused(this, key, update.getPaused(), update.getTemporary());
@@ -65,6 +71,20 @@ final class OrderingKeyOperation extends RequestOperation {
         }
     }
 
+    /** Returns false if the operation waits or has answered. No filter knows an ancestor's changes and cancellations. */
+    private boolean checkCustody(KeyCustody custody, KeyRow key) {
+        if (!custody.checkAncestors(filter -> true, key.exists()) || !custody.checkReservations(key)) return false;
+        if (!custody.hasLeft(key)) return true;
+        DeduplicationRow cancellation = requireDeduplication(RowKeys.forKeyCancellation(key.getKey()));
+        if (!isWaiting())
+            custody.passOn(request.getPassage().toBuilder().setIsRecentlyCancelled(isRecentlyCancelled(cancellation)));
+        return false;
+    }
+
+    private boolean isRecentlyCancelled(DeduplicationRow cancellation) {
+        return cancellation.isWindowOpen() || request.getPassage().getIsRecentlyCancelled();
+    }
+
     private void describeKey(KeyRow key, GetOrderingKeyRequest query) {
         DeduplicationRow cancellation = requireDeduplication(RowKeys.forKeyCancellation(key.getKey()));
         long afterTaskId = Math.max(Paging.parseTaskId(query.getPageToken()), key.currentTaskId);
@@ -80,7 +100,7 @@ final class OrderingKeyOperation extends RequestOperation {
         OrderingKey.Builder result = OrderingKey.newBuilder()
                 .setStatus(getStatus(current))
                 .setPaused(key.isPaused)
-                .setRecentlyCancelled(cancellation.isWindowOpen())
+                .setRecentlyCancelled(isRecentlyCancelled(cancellation))
                 .setSuccessorCount(key.successorCount);
         if (current != null) result.setCurrentTask(TaskViews.createStatus(this, current));
         for (TaskRow successor : successors) {

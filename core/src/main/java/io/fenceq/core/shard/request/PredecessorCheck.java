@@ -45,6 +45,10 @@ final class PredecessorCheck {
                 getRowKeys().forDiscardedTaskKey(partition.getQueueId(), predecessor.getTaskKey()));
     }
 
+    RowDigest getTaskDigest() {
+        return task.digest;
+    }
+
     boolean isCommitted() {
         if (task.exists()) {
             MutableTaskRecord record = task.record;

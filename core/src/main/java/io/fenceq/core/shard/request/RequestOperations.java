@@ -26,6 +26,7 @@ public final class RequestOperations {
         if (call.receipt != null) return new ReceiptOperation(shard, call);
         ShardRequest request = call.request;
         if (request.hasSyncPartition()) return new SyncPartitionOperation(shard, call);
+        if (request.hasAdoptSplit()) return new AdoptSplitOperation(shard, call);
         if (request.hasCheckGroupOfQueue()) return new GroupAccessOperation(shard, call);
         if (request.getScanTasks().getIsCountOnly()) return new CountPartitionsOperation(shard, call);
         if (request.hasScanTasks()) return new ScanTasksOperation(shard, call);

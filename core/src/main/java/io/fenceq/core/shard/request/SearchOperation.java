@@ -4,6 +4,7 @@ import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.HistoryRows;
@@ -108,14 +109,20 @@ final class SearchOperation extends RequestOperation {
         Stream<ScheduledPartition> loaded = shard.getPartitions().stream()
                 .filter(partition -> partition.countTasks(TaskState.SCHEDULED) > 0
                         && isSearchedPartition(
-                                partition.getQueueName(), partition.getIndex(), partition.getPartitionCount()))
+                                partition.getQueueName(),
+                                partition.getIndex(),
+                                partition.getPartitionCount(),
+                                partition.getDescriptor().getGroup().getEarlierPartitionCountsList()))
                 .map(partition ->
                         createScheduledPartition(partition.getQueueId(), createKeyMatch(partition.getDescriptor())));
         Stream<ScheduledPartition> evicted = shard.partitions
                 .evicted
                 .listQueuesWithScheduledTasks()
-                .filter(queue ->
-                        isSearchedPartition(queue.name, queue.getPartitionIndex(shard.getId()), queue.partitionCount))
+                .filter(queue -> isSearchedPartition(
+                        queue.name,
+                        queue.getPartitionIndex(shard.getId()),
+                        queue.partitionCount,
+                        queue.earlierPartitionCounts))
                 .map(queue -> createScheduledPartition(queue.queueId, createKeyMatch(queue.groupName, queue.name)));
         return Stream.concat(loaded, evicted).filter(this::needsScan).toList();
     }
@@ -124,8 +131,12 @@ final class SearchOperation extends RequestOperation {
         return !groupsWithKeyRow.contains(partition.getMatch().getOrderingGroup());
     }
 
-    private boolean isSearchedPartition(String queue, int index, int partitionCount) {
-        return isSearchedQueue(queue) && index == Partitioning.getPartition(search.getText(), partitionCount);
+    private boolean isSearchedPartition(
+            String queue, int index, int partitionCount, List<Integer> earlierPartitionCounts) {
+        return isSearchedQueue(queue)
+                && GroupSplits.listLineage(
+                                Partitioning.getPartition(search.getText(), partitionCount), earlierPartitionCounts)
+                        .contains(index);
     }
 
     private ScheduledPartition createScheduledPartition(long queueId, OrderingKeyMatch match) {
@@ -204,7 +215,8 @@ final class SearchOperation extends RequestOperation {
         ByteString keyRow = shard.resources.rowKeys.forOrderingKey(group.getGroupId(), search.getText());
         probeRow(keyRow, isPresent -> {
             if (isPresent) {
-                groupsWithKeyRow.add(group.getName());
+                // In an ancestor partition, the row may exist only for a scheduled task's reservation.
+                if (shard.splits.findSplit(group.getGroupId()) == null) groupsWithKeyRow.add(group.getName());
                 onPresent.run();
             } else {
                 probeHistory(keyRow, onPresent);

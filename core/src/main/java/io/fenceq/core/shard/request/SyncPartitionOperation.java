@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.request;
 
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.PartitionStatus;
 import io.fenceq.core.proto.QueueDescriptor;
@@ -48,12 +49,18 @@ public final class SyncPartitionOperation extends RequestOperation {
         if (storesLabels) partition.storeLabels(queue);
         if (isCreation || storesLabels) partition.markChanged();
         partition.recordRedrivePolicy(queue);
+        if (GroupSplits.countSplits(queue.getGroup()) > 0
+                && (isCreation || queue.getGroup().getPartitionCount() > partition.getPartitionCount()))
+            shard.listener.onRouteOutdated(partition);
+        shard.adoptSplit(queue.getGroup());
         if (isUpdate) {
             shard.feeds.recordQueueUpdate(partition, queue.getSettings());
             partition.setDescriptor(queue);
             shard.lifecycle.deadlines.checkDeferredTasks();
         }
-        replyAfterCommit(ShardResponse.newBuilder().setPartitionStatus(partition.createStatus()));
+        replyAfterCommit(ShardResponse.newBuilder()
+                .setPartitionStatus(
+                        partition.createStatus().toBuilder().setLacksSplit(shard.splits.isOutdated(queue.getGroup()))));
     }
 
     /**

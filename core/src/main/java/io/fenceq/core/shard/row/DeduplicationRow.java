@@ -3,12 +3,15 @@ package io.fenceq.core.shard.row;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
+import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.DeduplicationRecord;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.Mutations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the task that an enqueue duplicates. The row of a deduplication ID expires with its window, and that of a
@@ -21,6 +24,9 @@ public final class DeduplicationRow extends Row {
     private static final long MAX_CLOCK_SKEW_MILLIS = 5_000;
 
     public DeduplicationRecord record = DeduplicationRecord.getDefaultInstance();
+
+    /** The digest by which the partitions of a later split learn of the record; null if they need not. See {@code AncestorFilter}. */
+    private @Nullable RowDigest loggedDigest;
 
     public DeduplicationRow(ShardStorage storage, ByteString key) {
         super(storage, key);
@@ -63,6 +69,7 @@ public final class DeduplicationRow extends Row {
     }
 
     public void openWindow(TaskRow task, long windowMillis) {
+        if (getKey().byteAt(0) == RowKeys.DEDUPLICATION) loggedDigest = RowDigest.fromRowKey(getKey());
         long storeMillis = storage.tenure.getStoreWallMillis();
         replaceRecord(DeduplicationRecord.newBuilder()
                 .setTaskId(task.record.taskId)
@@ -74,8 +81,10 @@ public final class DeduplicationRow extends Row {
     }
 
     /** Makes repeats of a discarded task key get the same answer, even if {@code window} has ended or recurred. */
-    public void recordDiscard(DeduplicationRow window, long contentDigest, long retentionEndMillis) {
-        replaceRecord(window.record.toBuilder()
+    public void recordDiscard(
+            TaskRow discarded, DeduplicationRecord window, long contentDigest, long retentionEndMillis) {
+        loggedDigest = discarded.digest;
+        replaceRecord(window.toBuilder()
                 .clearKeyRow()
                 .clearStoreDeadlineMillis()
                 .setContentDigest(contentDigest)
@@ -109,7 +118,9 @@ public final class DeduplicationRow extends Row {
 
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
-        mutations.put(encodeKey(), record.toByteArray(), ArchivedKeys.toFinalExpiry(getExpiryMillis()));
+        long expiresAtMillis = ArchivedKeys.toFinalExpiry(getExpiryMillis());
+        mutations.put(encodeKey(), record.toByteArray(), expiresAtMillis);
+        if (loggedDigest != null) storage.filters.recordRetiredTask(loggedDigest, expiresAtMillis);
     }
 
     @Override

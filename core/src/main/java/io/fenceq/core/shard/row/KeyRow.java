@@ -34,6 +34,7 @@ public final class KeyRow extends DigestRow {
     public long successorCount;
     public boolean isPaused;
     public boolean isPauseTemporary;
+    public long reservationCount;
 
     /** Maintained by {@link CombinedTasks}: the current task, if its row stands for this one. */
     @Nullable
@@ -49,7 +50,7 @@ public final class KeyRow extends DigestRow {
     private @Nullable SuccessorPriorities successorPriorities;
     private @Nullable List<ReadWaiter> successorWaiters;
     private boolean isStored;
-    private boolean isStoredAsPaused;
+    private boolean isIndexed;
 
     /** Of a deeper key. It falls to 1 as a page is used up, because each stored successor lengthens every write. */
     private int storedSuccessorLimit = 1;
@@ -69,7 +70,7 @@ public final class KeyRow extends DigestRow {
 
     /** Returns whether the store has no row of this key, and needs none beside a combined row of the current task. */
     boolean isImpliedByCurrentTask() {
-        return !isStored && !isPaused && successorCount == 0;
+        return !isStored && !needsIndex() && successorCount == 0;
     }
 
     @Override
@@ -160,11 +161,12 @@ public final class KeyRow extends DigestRow {
             successorPriorities = new SuccessorPriorities(record.getSuccessorPrioritiesList());
         isPaused = record.getIsPaused();
         isPauseTemporary = record.getIsPauseTemporary();
+        reservationCount = record.getReservationCount();
         firstSuccessors = record.getFirstSuccessorsList().stream()
                 .map(IndexEntry::fromPointer)
                 .toList();
         isStored = true;
-        isStoredAsPaused = isPaused;
+        isIndexed = needsIndex();
         if (successorCount > MAX_SHALLOW_SUCCESSORS) {
             storedSuccessorLimit = Math.max(1, firstSuccessors.size());
         }
@@ -176,10 +178,10 @@ public final class KeyRow extends DigestRow {
         if (exists()) putRecord(mutations);
         else if (isStored) mutations.delete(encodeKey());
         isStored = exists();
-        if (isPaused == isStoredAsPaused) return;
-        isStoredAsPaused = isPaused;
+        if (needsIndex() == isIndexed) return;
+        isIndexed = needsIndex();
         byte[] pausedKey = digest.toKeyBytes(RowKeys.PAUSED_KEY);
-        if (isPaused) mutations.put(pausedKey, new byte[0], Mutations.NEVER_EXPIRES);
+        if (isIndexed) mutations.put(pausedKey, new byte[0], Mutations.NEVER_EXPIRES);
         else mutations.delete(pausedKey);
     }
 
@@ -220,6 +222,7 @@ public final class KeyRow extends DigestRow {
             output.endMessage(lengthOffset);
         }
         output.writeBool(KeyRecord.IS_PAUSE_TEMPORARY_FIELD_NUMBER, isPauseTemporary);
+        output.writeVarint(KeyRecord.RESERVATION_COUNT_FIELD_NUMBER, reservationCount);
         storage.resources.rowEncoder.putValue(mutations, encodeKey(), Mutations.NEVER_EXPIRES);
     }
 
@@ -231,7 +234,13 @@ public final class KeyRow extends DigestRow {
         return storage.rows.findRow(RowKeys.TASK, getCurrentTask()) instanceof TaskRow current && current.isCacheable();
     }
 
-    private boolean exists() {
-        return hasCurrentTask() || isPaused;
+    @Override
+    public boolean exists() {
+        return hasCurrentTask() || needsIndex();
+    }
+
+    /** Returns whether the row would exist without a current task, through which the shard's filters find it otherwise. */
+    private boolean needsIndex() {
+        return isPaused || reservationCount > 0;
     }
 }

@@ -151,6 +151,7 @@ public final class TaskRow extends DigestRow {
     }
 
     /** Returns whether the task key is known: its task is unfinished, dead-lettered, or within its retention. */
+    @Override
     public boolean exists() {
         return isRetired()
                 ? storage.tenure.getShardTimeMillis() < record.deadlineMillis

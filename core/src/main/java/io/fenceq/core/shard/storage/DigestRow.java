@@ -14,6 +14,9 @@ public abstract class DigestRow extends Row {
 
     protected abstract byte getTable();
 
+    /** The row is loaded. */
+    public abstract boolean exists();
+
     @Override
     public int preloadMemory() {
         return super.preloadMemory() + (int) digest.low();

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one shard that are in memory. {@link Row} states the invariant that keeps them consistent. */
@@ -104,6 +105,14 @@ public final class RowCache {
                 "the row of digest=%s was used without being required",
                 digest);
         return row;
+    }
+
+    /** Returns the digests of the tasks and ordering keys that are in memory and exist. */
+    List<RowDigest> listExistingRows() {
+        return Stream.concat(tasks.listRows().stream(), orderingKeys.listRows().stream())
+                .filter(row -> row.isLoaded() && row.exists())
+                .map(row -> row.digest)
+                .toList();
     }
 
     private RowTable getTable(byte table) {

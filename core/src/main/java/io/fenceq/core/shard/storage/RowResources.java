@@ -12,7 +12,7 @@ public final class RowResources {
     public final PagedIndex.Budget successorBudget;
     public final PagedIndex.Budget timerBudget;
     final CacheBudget cacheBudget;
-    final FilterBudget filterBudget;
+    public final FilterBudget filterBudget;
 
     public RowResources(BrokerOptions options) {
         cacheBudget = new CacheBudget(options.cacheBytes());

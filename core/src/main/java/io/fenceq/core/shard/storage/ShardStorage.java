@@ -5,6 +5,7 @@ import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.lease.ShardReader;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.shard.filter.KeyFilters;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /** One tenure's access to the rows of its shard: it commits through {@code tenure}, and reads through {@code reader}. */
@@ -37,6 +38,11 @@ public final class ShardStorage {
             public boolean isLoaded(byte table, RowDigest digest) {
                 Row row = rows.findRow(table, digest);
                 return row != null && row.isLoaded();
+            }
+
+            @Override
+            public List<RowDigest> listExistingRows() {
+                return rows.listExistingRows();
             }
 
             @Override

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.takeover;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
@@ -10,6 +11,7 @@ import io.fenceq.core.proto.FeedSettings;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.QueueDescriptor.Status;
+import io.fenceq.core.proto.SplitRecord;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +56,7 @@ public final class CatalogMerge {
     private final Map<String, QueueCopy> latestCopiesByName = new TreeMap<>();
     private final Map<String, Long> storedQueueIdsByName = new TreeMap<>();
     private final Map<String, GroupRecord> storedGroupsByName = new TreeMap<>();
+    private final Map<Long, GroupRecord> splitGroupsById = new HashMap<>();
     private final Set<Long> endedReplayIds = new HashSet<>();
     private final Map<Long, FeedSettings> latestFeedsByGroupId = new HashMap<>();
     private CatalogRecord storedCatalog = CatalogRecord.getDefaultInstance();
@@ -69,6 +72,7 @@ public final class CatalogMerge {
             case RowKeys.GROUP_NAME -> {
                 GroupRecord group = RowValues.parseValue(GroupRecord.parser(), value);
                 storedGroupsByName.put(group.getName(), group);
+                addSplits(group);
                 if (group.hasFeed()) addFeed(group.getGroupId(), group.getFeed());
             }
             case RowKeys.FORMAT -> {
@@ -77,6 +81,8 @@ public final class CatalogMerge {
                             FeedRows.getGroupId(key),
                             RowValues.parseValue(FeedRecord.parser(), value).getSettings());
             }
+            case RowKeys.SPLIT ->
+                addSplits(RowValues.parseValue(SplitRecord.parser(), value).getGroup());
             case RowKeys.QUEUE_NAME, RowKeys.TOMBSTONE -> addCopy(shard, key, value);
             case RowKeys.PARTITION -> {
                 if (key[key.length - 1] == RowKeys.DESCRIPTOR_SUFFIX) addCopy(shard, key, value);
@@ -106,6 +112,16 @@ public final class CatalogMerge {
         return feed == null || feed.getVersion() < group.getFeed().getVersion()
                 ? group
                 : group.toBuilder().setFeed(feed).build();
+    }
+
+    /** Returns {@code group} with the latest split that any shard has kept. */
+    GroupRecord adoptSplits(GroupRecord group) {
+        return GroupSplits.adoptSplits(group, splitGroupsById.getOrDefault(group.getGroupId(), group));
+    }
+
+    private void addSplits(GroupRecord group) {
+        if (GroupSplits.countSplits(group) > 0)
+            splitGroupsById.merge(group.getGroupId(), group, GroupSplits::adoptSplits);
     }
 
     CatalogRecord getStoredCatalog() {
@@ -152,6 +168,7 @@ public final class CatalogMerge {
                 queue.getSettings().getRateLimit(),
                 shard,
                 key[0] == RowKeys.QUEUE_NAME);
+        addSplits(queue.getGroup());
         if (copy.isInCatalog()) storedQueueIdsByName.put(copy.name(), copy.queueId());
         latestCopiesByName.merge(copy.name(), copy, BinaryOperator.maxBy(OLDEST_FIRST));
     }

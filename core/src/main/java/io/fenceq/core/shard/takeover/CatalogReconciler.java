@@ -82,7 +82,10 @@ final class CatalogReconciler {
                         RowKeys.forTable(RowKeys.TOMBSTONE + 1),
                         visitor,
                         () -> scanner.scanRange(
-                                FeedRows.createRecordKey(0), RowKeys.forPartitionTotals(), visitor, onScanned)));
+                                FeedRows.createRecordKey(0),
+                                RowKeys.forPartitionTotals(),
+                                visitor,
+                                () -> scanner.scanTable(RowKeys.SPLIT, visitor, onScanned))));
     }
 
     private void adoptQueues(List<QueueCopy> queues) {
@@ -164,7 +167,7 @@ final class CatalogReconciler {
     private void rebuildGroups(List<QueueCopy> queues) {
         Map<String, GroupRecord> groupsByName = new TreeMap<>();
         for (QueueCopy queue : queues) {
-            GroupRecord group = groupsByName.getOrDefault(queue.group().getName(), queue.group());
+            GroupRecord group = groupsByName.getOrDefault(queue.group().getName(), merge.adoptSplits(queue.group()));
             groupsByName.put(
                     group.getName(),
                     group.toBuilder().setQueueCount(group.getQueueCount() + 1).build());

@@ -9,6 +9,7 @@ import io.fenceq.core.common.LabelCopies;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.SyncPartition;
@@ -87,7 +88,12 @@ final class PartitionReconciler {
     private void reconcilePartition(QueuePartition partition, Runnable onReconciled) {
         byte[] queueKey =
                 RowKeys.forName(RowKeys.QUEUE_NAME, partition.getQueueName()).toByteArray();
-        reader.readRows(CATALOG_SHARD, List.of(queueKey), result -> {
+        byte[] groupKey = RowKeys.forName(
+                        RowKeys.GROUP_NAME, partition.getDescriptor().getGroup().getName())
+                .toByteArray();
+        reader.readRows(CATALOG_SHARD, List.of(queueKey, groupKey), result -> {
+            byte[] group = result.values().get(1);
+            if (group != null) shard.adoptSplit(RowValues.parseValue(GroupRecord.parser(), group));
             byte[] value = result.values().get(0);
             QueueDescriptor queue = value == null ? null : RowValues.parseValue(QueueDescriptor.parser(), value);
             if (queue != null && queue.getQueueId() == partition.getQueueId()) syncPartition(queue, onReconciled);

@@ -11,6 +11,7 @@ import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadResult;
@@ -41,6 +42,7 @@ public final class ShardLoader {
 
     private boolean hasDataLossMarker;
     private boolean hasFormatRow;
+    private int pendingLoadCount = 2;
 
     private ShardLoader(Shard shard) {
         this.shard = shard;
@@ -61,6 +63,8 @@ public final class ShardLoader {
         // The format row sorts before the partitions, so its version is checked before they are parsed.
         scanPage(RowKeys.forTable(RowKeys.DATA_LOSS));
         combinedTasks.startRead();
+        new RangeScanner(shard.reader::scanRows, shard.context.options.maxPageRows())
+                .scanTable(RowKeys.SPLIT, shard.splits::loadRow, this::finishLoad);
     }
 
     /** A shard with few partitions needs one page. Another is scanned only as far as its index. */
@@ -117,7 +121,9 @@ public final class ShardLoader {
         return ByteBuffer.wrap(indexRow.key()).getLong(RowKeys.forPartitionTotals().length);
     }
 
+    /** Ends the load of the partitions, or that of the splits. */
     private void finishLoad() {
+        if (--pendingLoadCount > 0) return;
         combinedTasks.splitTasks(hasDataLossMarker ? this::reconcileShard : this::openShard);
     }
 

@@ -1,0 +1,201 @@
+package io.fenceq.core.shard.filter;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.lease.ForeignShardReader;
+import io.fenceq.core.proto.KeySummary;
+import io.fenceq.store.ReadResult;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows, without a request, that an ancestor partition would pass an enqueue on and know nothing of it. It consists of the
+ * ancestor's {@link KeySummary}, and of the streams of its {@link RetiredKeyLog} that the summary names. The partitions of one
+ * owner share it.
+ *
+ * <p>A summary of any age is safe. An ancestor creates no row for a key that it did not have at the summary, so that key's rows were
+ * all retired by then, or belong to tasks without an ordering key, which the summary lists. An old summary only sends more
+ * requests to the ancestor, and those cause the next load.
+ */
+public final class AncestorFilter {
+    private static final long MIN_LOAD_INTERVAL_NANOS = 100 * MILLISECOND;
+    private static final long IDLE_TIMEOUT_NANOS = 600 * SECOND;
+    /** About 32,000 hashes, which take the owner up to 2 ms. */
+    private static final int MAX_PAGE_SEGMENTS = 32;
+
+    private final Context context;
+    private final ForeignShardReader reader;
+    private final FilterBudget budget;
+    private final int shard;
+    private final long groupId;
+    private final Timers.Timer idleTimer;
+    private SummarySchedule schedule = new SummarySchedule(MIN_LOAD_INTERVAL_NANOS);
+    private int knownPartitionCount;
+    private boolean isLoading;
+    private boolean isUsed;
+
+    /** Has no filters. The default instance holds for no partition. */
+    private KeySummary summary = KeySummary.getDefaultInstance();
+
+    private List<BloomFilter> unretiredRows = List.of();
+    /** Has the streams before the log limit of {@link #summary}. Null if all of them have expired. */
+    private @Nullable BloomFilter retiredRows;
+
+    AncestorFilter(Context context, ForeignShardReader reader, FilterBudget budget, int shard, long groupId) {
+        this.context = context;
+        this.reader = reader;
+        this.budget = budget;
+        this.shard = shard;
+        this.groupId = groupId;
+        idleTimer = context.timers.create(this::releaseIfIdle);
+    }
+
+    /** The other queries are meaningful only if this returns true. */
+    public boolean coversPartition(int partition) {
+        isUsed = true;
+        return partition < summary.getPartitionCount();
+    }
+
+    public boolean mayHaveKey(RowDigest digest) {
+        for (int index = 0; index < unretiredRows.size(); index++) {
+            if (unretiredRows.get(index).mayContain(digest.low())) return true;
+        }
+        return false;
+    }
+
+    /** For the row of a task key, which may also have been discarded, or of a deduplication ID. */
+    public boolean mayHaveTask(RowDigest digest) {
+        return mayHaveKey(digest) || (retiredRows != null && retiredRows.mayContain(RetiredKeyLog.computeHash(digest)));
+    }
+
+    public long getTaskIdFloor() {
+        return summary.getTaskIdFloor();
+    }
+
+    /** Call when the ancestor has passed on a request that a later summary might have excluded. */
+    public void loadIfDue(int partitionCount) {
+        if (partitionCount > knownPartitionCount) schedule = new SummarySchedule(MIN_LOAD_INTERVAL_NANOS);
+        knownPartitionCount = Math.max(knownPartitionCount, partitionCount);
+        if (isLoading || !schedule.isDue(context.getNanos())) return;
+        isLoading = true;
+        reader.readRows(shard, List.of(RowKeys.forGroup(RowKeys.KEY_SUMMARY, groupId)), result -> {
+            byte[] value = result.values().get(0);
+            if (value == null) endLoad();
+            else listStreams(RowValues.parseValue(KeySummary.parser(), value));
+        });
+    }
+
+    private void listStreams(KeySummary next) {
+        List<ReadResult.Row> streams = new ArrayList<>();
+        scanRange(
+                RetiredKeyLog.createStartKey(RowKeys.RETIRED_COUNT, next.getShardTimeMillis()),
+                RowKeys.forTable(RowKeys.RETIRED_COUNT + 1),
+                context.options.maxPageRows(),
+                row -> {
+                    if (RetiredKeyLog.isBefore(row.key(), next.getLogLimit())) streams.add(row);
+                },
+                () -> loadStreams(next, streams));
+    }
+
+    /** Adds the new streams to the filter in use, unless that has become too small or too large. {@code streams} are their count rows. */
+    private void loadStreams(KeySummary next, List<ReadResult.Row> streams) {
+        long bitCount = streams.stream()
+                        .mapToLong(stream -> RetiredKeyLog.parseHashCount(stream.value()))
+                        .sum()
+                * RetiredKeyFilter.PREFERRED_BITS_PER_KEY;
+        long preferredBytes = bitCount / Byte.SIZE;
+        BloomFilter current = retiredRows;
+        long byteCount = Math.min(preferredBytes, budget.getAvailableBytes());
+        if (streams.isEmpty()) {
+            finishLoad(next, null);
+        } else if (current != null
+                && current.getByteCount() <= 2 * preferredBytes
+                && 2 * current.getByteCount() >= byteCount) {
+            addStreams(
+                    next,
+                    current,
+                    streams.stream()
+                            .filter(stream -> !RetiredKeyLog.isBefore(stream.key(), summary.getLogLimit()))
+                            .iterator());
+        } else if (byteCount
+                >= Math.max(
+                        Long.BYTES,
+                        preferredBytes * RetiredKeyFilter.MIN_BITS_PER_KEY / RetiredKeyFilter.PREFERRED_BITS_PER_KEY)) {
+            allocateChunks(next, budget.createFilter(byteCount), streams);
+        } else {
+            endLoad();
+        }
+    }
+
+    private void allocateChunks(KeySummary next, BloomFilter created, List<ReadResult.Row> streams) {
+        if (created.allocateChunk()) addStreams(next, created, streams.iterator());
+        else runStep(() -> allocateChunks(next, created, streams));
+    }
+
+    private void addStreams(KeySummary next, BloomFilter target, Iterator<ReadResult.Row> streams) {
+        if (!streams.hasNext()) {
+            finishLoad(next, target);
+            return;
+        }
+        byte[] countKey = streams.next().key();
+        scanRange(
+                RetiredKeyLog.createHashesKey(countKey, 0),
+                RetiredKeyLog.createHashesKey(countKey, Long.MAX_VALUE),
+                MAX_PAGE_SEGMENTS,
+                row -> RetiredKeyLog.addHashesOfRow(row.value(), target),
+                () -> addStreams(next, target, streams));
+    }
+
+    private void finishLoad(KeySummary next, @Nullable BloomFilter nextRetiredRows) {
+        replaceSummary(next, nextRetiredRows);
+        idleTimer.scheduleWithin(IDLE_TIMEOUT_NANOS);
+        endLoad();
+    }
+
+    private void replaceSummary(KeySummary next, @Nullable BloomFilter nextRetiredRows) {
+        if (!Objects.equals(retiredRows, nextRetiredRows)) budget.releaseFilter(retiredRows);
+        retiredRows = nextRetiredRows;
+        unretiredRows =
+                next.getFiltersList().stream().map(BloomFilter::decodeWords).toList();
+        summary = next.toBuilder().clearFilters().build();
+    }
+
+    private void endLoad() {
+        isLoading = false;
+        schedule.recordUse(context.getNanos());
+    }
+
+    private void releaseIfIdle() {
+        if (isUsed || isLoading) {
+            isUsed = false;
+            idleTimer.scheduleWithin(IDLE_TIMEOUT_NANOS);
+        } else {
+            replaceSummary(KeySummary.getDefaultInstance(), null);
+            schedule = new SummarySchedule(MIN_LOAD_INTERVAL_NANOS);
+        }
+    }
+
+    private void scanRange(
+            byte[] fromKey, byte[] toKey, int maxPageRows, Consumer<ReadResult.Row> visitor, Runnable onEnd) {
+        runStep(() -> reader.scanRows(shard, fromKey, toKey, maxPageRows, page -> {
+            page.rows().forEach(visitor);
+            byte[] nextKey = RowKeys.getNextPageKey(page);
+            if (nextKey == null) onEnd.run();
+            else scanRange(nextKey, toKey, maxPageRows, visitor, onEnd);
+        }));
+    }
+
+    private void runStep(Runnable step) {
+        context.timers.create(step).scheduleBy(budget.reserveStep(context.getNanos()));
+    }
+}

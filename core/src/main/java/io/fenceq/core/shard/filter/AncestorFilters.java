@@ -1,0 +1,31 @@
+package io.fenceq.core.shard.filter;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.lease.ForeignShardReader;
+import io.fenceq.core.lease.StorePipelines;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The filters that one owner has of ancestor partitions, whoever owns those. */
+public final class AncestorFilters {
+    /** A shard that has lost commits may have lost the ancestor's summary too, so it shares no earlier filter. */
+    private record Ancestor(int shard, long groupId, long historyId) {}
+
+    private final Context context;
+    private final ForeignShardReader reader;
+    private final FilterBudget budget;
+    private final Map<Ancestor, AncestorFilter> filtersByAncestor = new HashMap<>();
+
+    public AncestorFilters(Context context, StorePipelines pipelines, FilterBudget budget) {
+        this.context = context;
+        this.budget = budget;
+        reader = new ForeignShardReader(pipelines, () -> false);
+    }
+
+    /** {@code historyId} is that of the shard which will use the filter. */
+    public AncestorFilter getFilter(int ancestorShard, long groupId, long historyId) {
+        return filtersByAncestor.computeIfAbsent(
+                new Ancestor(ancestorShard, groupId, historyId),
+                key -> new AncestorFilter(context, reader, budget, ancestorShard, groupId));
+    }
+}

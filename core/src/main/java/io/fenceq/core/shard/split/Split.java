@@ -1,0 +1,143 @@
+package io.fenceq.core.shard.split;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.common.GroupSplits;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.KeySummary;
+import io.fenceq.core.proto.SplitRecord;
+import io.fenceq.core.proto.StreamPosition;
+import io.fenceq.core.shard.filter.SummarySchedule;
+import io.fenceq.core.shard.row.KeyRow;
+import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.Partitioning;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.Mutations;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row of an ancestor partition's group. A key that belongs to a later partition stays here while it has a {@code KeyRow}.
+ *
+ * <p>Invariant: a key that {@link #isReleased} and has no row never gets one again, and none of its tasks is created here.
+ */
+public final class Split {
+    private static final long MIN_SUMMARY_INTERVAL_NANOS = 200 * MILLISECOND;
+    /** A partition that finds no summary sends requests here, and so causes the next. */
+    private static final long SUMMARY_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
+
+    public final GroupRecord group;
+
+    private final Splits splits;
+    private final ShardStorage storage;
+    private final int partition;
+    private final SummarySchedule summarySchedule = new SummarySchedule(MIN_SUMMARY_INTERVAL_NANOS);
+    private int reservedPartitionCount;
+    private @Nullable StreamPosition logLimit;
+    private boolean isSummaryRequested;
+
+    Split(Splits splits, ShardStorage storage, SplitRecord record) {
+        this.splits = splits;
+        this.storage = storage;
+        group = record.getGroup();
+        partition = GroupSplits.getPartitionIndex(group, storage.getShardId(), storage.context.layout.getShardCount());
+        reservedPartitionCount = record.getReservedPartitionCount();
+        logLimit = record.hasLogLimit() ? record.getLogLimit() : null;
+    }
+
+    public boolean areKeysReserved() {
+        return reservedPartitionCount == group.getPartitionCount();
+    }
+
+    /** The keys that an earlier split has released stay so while those of {@code laterGroup} are being reserved. */
+    Split createSuccessor(GroupRecord laterGroup) {
+        return new Split(
+                splits,
+                storage,
+                SplitRecord.newBuilder()
+                        .setGroup(laterGroup)
+                        .setReservedPartitionCount(reservedPartitionCount)
+                        .build());
+    }
+
+    /** Returns whether the key is leaving, and its row exists as long as it has an unfinished or dead-lettered task here. */
+    public boolean isReleased(byte[] key) {
+        return reservedPartitionCount > 0
+                && Partitioning.getPartition(key, 0, key.length, reservedPartitionCount) != partition;
+    }
+
+    /** Each scheduled and dead-lettered task has been passed to {@link #updateReservation} since the split. */
+    public void finishReservations() {
+        reservedPartitionCount = group.getPartitionCount();
+        isSummaryRequested = true;
+        splits.markChanged(this);
+    }
+
+    /** Returns whether the task's ordering key, or its task key if it has none, belongs to a later partition. */
+    public boolean isLeaving(TaskRow task) {
+        byte[] key = task.hasOrderingKey() ? task.record.orderingKey : task.record.taskKey;
+        return Partitioning.getPartition(key, 0, key.length, group.getPartitionCount()) != partition;
+    }
+
+    /** Call after a change of the task's state. The running operation has required the task's ordering key. */
+    public void updateReservation(TaskRow task) {
+        boolean isOutsideOrder = task.isScheduled() || task.getState() == TaskState.DEAD_LETTERED;
+        boolean needsReservation = isOutsideOrder && task.hasOrderingKey() && isLeaving(task);
+        if (needsReservation == task.record.hasKeyReservation) return;
+        var key = (KeyRow) storage.rows.getLoadedRow(RowKeys.KEY, requireNonNull(task.record.keyRow));
+        task.record.hasKeyReservation = needsReservation;
+        key.reservationCount += needsReservation ? 1 : -1;
+        checkState(key.reservationCount >= 0, "the key of taskId=%s had no reservation", task.record.taskId);
+        task.markChanged();
+        key.markChanged();
+    }
+
+    /** The open commit may add a hash of a leaving key to the {@code RetiredKeyLog}. */
+    public void recordRetiredRow() {
+        if (logLimit == null) return;
+        logLimit = null;
+        splits.markChanged(this);
+    }
+
+    /** A request is being passed on, which a later summary might avoid. */
+    public void requestSummaryIfDue() {
+        if (!summarySchedule.isDue(storage.context.getNanos())) return;
+        isSummaryRequested = true;
+        splits.markChanged(this);
+    }
+
+    void encodeChanges(Mutations.Builder mutations) {
+        if (isSummaryRequested) putSummary(mutations);
+        var record = SplitRecord.newBuilder().setGroup(group).setReservedPartitionCount(reservedPartitionCount);
+        if (logLimit != null) record.setLogLimit(logLimit);
+        mutations.put(
+                RowKeys.forGroup(RowKeys.SPLIT, group.getGroupId()),
+                record.build().toByteArray(),
+                Mutations.NEVER_EXPIRES);
+    }
+
+    private void putSummary(Mutations.Builder mutations) {
+        isSummaryRequested = false;
+        summarySchedule.recordUse(storage.context.getNanos());
+        List<ByteString> filters = group.getHasFilteredKeys() ? storage.filters.summarizeUnretiredRows() : null;
+        if (filters == null) return;
+        if (logLimit == null) logLimit = storage.filters.closeLogStreams();
+        long nowMillis = storage.tenure.getShardTimeMillis();
+        var summary = KeySummary.newBuilder()
+                .setPartitionCount(reservedPartitionCount)
+                .addAllFilters(filters)
+                .setLogLimit(logLimit)
+                .setShardTimeMillis(nowMillis)
+                .setTaskIdFloor(storage.tenure.getTaskIdLimit());
+        mutations.put(
+                RowKeys.forGroup(RowKeys.KEY_SUMMARY, group.getGroupId()),
+                summary.build().toByteArray(),
+                nowMillis + SUMMARY_RETENTION_MILLIS);
+    }
+}

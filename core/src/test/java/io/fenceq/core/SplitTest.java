@@ -1,0 +1,313 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.core.metrics.CoreMetrics.Counter;
+import io.fenceq.protocol.Partitioning;
+import io.fenceq.protocol.v1.EnqueueResult;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.RepairTasksResponse;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.KnownIssue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SplitTest {
+    private static final int PARTITION_COUNT = 8;
+
+    private SingleBroker broker = SingleBroker.createWithTwoGateways();
+
+    @Test
+    void acceptsOnlyMultiplesUpToTheShardCount() {
+        broker.createQueue("charges", "");
+        splitGroup(2);
+        assertEquals(
+                "partitionCount=3 must be a multiple of 2, the partition count of group=payments",
+                broker.assertFails(ErrorCode.QUEUE_CONFLICT, createSplit(3)));
+        broker.assertFails(ErrorCode.QUEUE_CONFLICT, createSplit(1));
+        broker.assertFails(ErrorCode.INVALID_ARGUMENT, createSplit(0));
+        broker.assertFails(ErrorCode.INVALID_ARGUMENT, createSplit(2 * SingleBroker.SHARD_COUNT));
+        splitGroup(2);
+        assertEquals(
+                2, broker.call("list_queues {}").getListQueues().getQueues(0).getPartitionCount());
+        assertEquals(
+                2, broker.call("get_queue {queue: 'charges'}").getGetQueue().getPartitionsCount());
+    }
+
+    @Test
+    void acceptsADeclarationWithAnEarlierPartitionCount() {
+        String declaration = "create_queue {queue: 'charges' ordering_group: 'payments' partition_count: 2}";
+        broker.call(declaration);
+        splitGroup(4);
+        assertEquals(4, broker.call(declaration).getCreateQueue().getPartitionCount());
+        broker.assertFails(ErrorCode.QUEUE_CONFLICT, declaration.replace('2', '3'));
+    }
+
+    @Test
+    void movesAKeyOnceItIsIdleAndRaisesItsTaskIds() {
+        String key = findKey(5);
+        broker.createQueue("charges", "");
+        for (int count = 0; count < 20; count++) broker.restart();
+        enqueueTask(key, "first", "");
+        splitGroup(PARTITION_COUNT);
+        EnqueueTaskResponse second = enqueueTask(key, "second", "");
+        assertEquals(0, second.getPartition());
+        assertEquals(List.of("first", "second"), broker.drainTasks());
+
+        EnqueueTaskResponse third = enqueueTask(key, "third", "");
+        assertEquals(5, third.getPartition());
+        assertTrue(third.getTaskId() > second.getTaskId());
+        assertEquals(
+                second.toBuilder()
+                        .setDuplicate(true)
+                        .setState(TaskState.COMPLETED)
+                        .build(),
+                enqueueTask(key, "second", ""));
+        broker.assertFails(
+                ErrorCode.TASK_KEY_CONFLICT, createEnqueue(key, "first", "").replace("payload of", "other"));
+        assertEquals(
+                0,
+                broker.call("get_task {queue: 'charges' task_key: 'first' ordering_key: '" + key + "'}")
+                        .getGetTask()
+                        .getPartition());
+    }
+
+    @Test
+    void correctsAGatewayWhoseRouteIsFromBeforeTheSplit() {
+        String key = findKey(3);
+        broker.createQueue("charges", "");
+        broker.enqueueTasks("charges", key, "first");
+        broker.drainTasks();
+        broker.runOnOtherGateway(() -> {
+            splitGroup(PARTITION_COUNT);
+            assertEquals(3, enqueueTask(key, "second", "").getPartition());
+        });
+        assertTrue(enqueueTask(key, "second", "").getDuplicate());
+    }
+
+    @Test
+    void decidesABatchWhoseDuplicatesAreInSeveralAncestors() {
+        String key = findKey(7);
+        broker.createQueue("charges", "");
+        for (int partitionCount : List.of(2, 4, 8)) {
+            enqueueTask(key, "before" + partitionCount, "");
+            broker.drainTasks();
+            splitGroup(partitionCount);
+        }
+        String batch = Stream.of("before2", "before4", "before8", "new")
+                .map(taskKey -> createEnqueue(key, taskKey, "").replace("enqueue_task", "tasks"))
+                .collect(Collectors.joining(" ", "enqueue_tasks {", "}"));
+        List<EnqueueResult> results = broker.call(batch).getEnqueueTasks().getResultsList();
+        assertEquals(
+                List.of(0, 1, 3, 7),
+                results.stream().map(result -> result.getTask().getPartition()).toList());
+        assertEquals(List.of("new"), broker.drainTasks());
+
+        for (int pageSize = 1; pageSize <= 5; pageSize++)
+            assertEquals(List.of("new", "before8", "before4", "before2"), listHistory(key, pageSize));
+    }
+
+    @Test
+    void keepsTheKeysOfScheduledTasksDeadLettersAndPauses() {
+        broker.createQueue("charges", "dead_letter: true");
+        enqueueTask(findKey(1), "failed", "");
+        broker.failTask(broker.leaseTask("failed"), "permanent: true");
+        enqueueTask(findKey(2), "scheduled", "schedule_at: " + (broker.getWallMillis() + 60_000));
+        setPaused(findKey(3), true);
+        splitGroup(PARTITION_COUNT);
+        broker.advanceMillis(10);
+        broker.restart();
+        for (int partition = 1; partition <= 3; partition++)
+            assertEquals(
+                    0, enqueueTask(findKey(partition), "kept" + partition, "").getPartition());
+        assertEquals(List.of("kept1", "kept2"), broker.drainTasks());
+
+        broker.call(
+                "repair_task {queue: 'charges' task_key: 'failed' action: REDRIVE ordering_key: '" + findKey(1) + "'}");
+        broker.advanceMillis(61_000);
+        setPaused(findKey(3), false);
+        assertEquals(Set.of("failed", "scheduled", "kept3"), Set.copyOf(broker.drainTasks()));
+        for (int partition = 1; partition <= 3; partition++)
+            assertEquals(
+                    partition,
+                    enqueueTask(findKey(partition), "moved" + partition, "").getPartition());
+    }
+
+    @Test
+    void narrowsDeduplicationOnlyOnRequestAndKeepsOpenWindows() {
+        String key = findKey(6);
+        String deduplication = "deduplication {id: 'order-7' window_millis: 60000}";
+        broker.createQueue("charges", "");
+        long originalId = enqueueTask(key, "original", deduplication).getTaskId();
+        broker.drainTasks();
+        broker.assertFails(ErrorCode.QUEUE_CONFLICT, createSplit(PARTITION_COUNT));
+        broker.call(createSplit(PARTITION_COUNT).replace("}", " narrow_deduplication: true}"));
+        loadFilters();
+
+        EnqueueTaskResponse discarded = enqueueTask(key, "repeat", deduplication);
+        assertEquals(List.of(originalId, 0), List.of(discarded.getTaskId(), discarded.getPartition()));
+        broker.advanceMillis(61_000);
+        assertEquals(discarded, enqueueTask(key, "repeat", deduplication));
+        assertFalse(enqueueTask(key, "later", deduplication).getDuplicate());
+    }
+
+    @Test
+    void findsAPredecessorInAnAncestor() {
+        String key = findKey(4);
+        broker.createQueue("charges", "");
+        enqueueTask(key, "first", "");
+        broker.drainTasks();
+        splitGroup(PARTITION_COUNT);
+        loadFilters();
+        broker.assertFails(ErrorCode.PREDECESSOR_MISSING, createEnqueue(key, "second", "after {task_key: 'absent'}"));
+        assertEquals(4, enqueueTask(key, "second", "after {task_key: 'first'}").getPartition());
+    }
+
+    @Test
+    void decidesNewKeysWithoutTheAncestorButFindsEachOfItsTaskKeys() {
+        broker = SingleBroker.createWithPageRows(16);
+        broker.createQueue("charges", "");
+        for (int index = 0; index < 200; index++) enqueueTask("account-" + index, "old" + index, "");
+        broker.drainTasks();
+        splitGroup(PARTITION_COUNT);
+        loadFilters();
+
+        long referralCount = countReferrals();
+        for (int index = 0; index < 200; index++)
+            assertFalse(enqueueTask("account-" + index, "new" + index, "").getDuplicate());
+        assertTrue(countReferrals() - referralCount < 10, "referrals: " + (countReferrals() - referralCount));
+        for (int index = 0; index < 200; index++)
+            assertTrue(enqueueTask("account-" + index, "old" + index, "").getDuplicate());
+    }
+
+    @Test
+    void continuesATaskInAQueueThatHasNotAdoptedTheSplit() {
+        broker.createQueue("charges", "");
+        broker.createQueue("receipts", "");
+        splitGroup(PARTITION_COUNT);
+        enqueueTask(findKey(5), "first", "");
+        broker.call("complete_task {receipt: '" + broker.leaseTask("first").getReceipt()
+                + "' next_step {queue: 'receipts' payload: ''}}");
+        assertEquals(5, broker.leaseTasks().get(0).getPartition());
+    }
+
+    @Test
+    void repeatedPurgeSparesTheTasksOfLaterPartitions() {
+        String purge =
+                "repair_tasks {queue: 'charges' action: CANCEL successors: RELEASE_SUCCESSORS all_states: true request_id: 'purge-1'}";
+        broker.createQueue("charges", "");
+        broker.call(purge);
+        splitGroup(PARTITION_COUNT);
+        enqueueTask(findKey(1), "later", "");
+        assertEquals(
+                RepairTasksResponse.getDefaultInstance(), broker.call(purge).getRepairTasks());
+    }
+
+    /** The catalog and the group's first partition are in shard 0. */
+    @ParameterizedTest
+    @ValueSource(ints = {0b1, 0b11, 0b1111_1110, 0b1101_1111})
+    void keepsASplitThatAnyShardHasKept(int lostShardBits) {
+        broker.createQueue("charges", "");
+        enqueueTask(findKey(5), "first", "");
+        broker.drainTasks();
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        splitGroup(PARTITION_COUNT);
+        enqueueTask(findKey(5), "second", "");
+        broker.restoreShards(snapshot, shard -> (lostShardBits >> shard & 1) == 1);
+
+        assertEquals(
+                PARTITION_COUNT,
+                broker.call("get_group {group: 'payments'}").getGetGroup().getPartitionCount());
+        assertTrue(enqueueTask(findKey(5), "first", "").getDuplicate());
+        assertEquals(5, enqueueTask(findKey(5), "second", "").getPartition());
+        assertEquals(List.of("second"), broker.drainTasks());
+    }
+
+    @Test
+    void keepsTheOrderOfTheTasksThatFollowOneWhichALossHasRevived() {
+        String key = findKey(5);
+        broker.createQueue("charges", "");
+        enqueueTask(key, "first", "");
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        broker.drainTasks();
+        splitGroup(PARTITION_COUNT);
+        enqueueTask(key, "second", "");
+        broker.restoreShards(snapshot, shard -> shard == 0);
+
+        assertTrue(enqueueTask(key, "second", "").getDuplicate());
+        assertEquals(5, enqueueTask(key, "third", "").getPartition());
+        int leaseCount = broker.leaseTasks().size();
+        KnownIssue.expectFailure(
+                "the key's concurrent leases", () -> assertEquals(1, leaseCount, "the key's concurrent leases"));
+    }
+
+    /** Passed requests make the ancestor publish a summary, and the later partitions load it. */
+    private void loadFilters() {
+        for (int index = 0; index < 40; index++) {
+            enqueueTask("account-" + index, "filler" + index, "");
+            broker.drainTasks();
+            broker.advanceMillis(300);
+        }
+    }
+
+    private long countReferrals() {
+        return broker.getCore().getMetrics().get(Counter.ANCESTOR_REFERRALS);
+    }
+
+    private List<String> listHistory(String key, int pageSize) {
+        List<String> taskKeys = new ArrayList<>();
+        String token = "";
+        do {
+            var page = broker.call("list_key_history {queue: 'charges' ordering_key: '" + key + "' page_size: "
+                            + pageSize + " page_token: '" + token + "'}")
+                    .getListKeyHistory();
+            assertTrue(page.getEntriesCount() <= pageSize);
+            page.getEntriesList().forEach(entry -> taskKeys.add(entry.getTaskKey()));
+            token = page.getNextPageToken();
+        } while (!token.isEmpty());
+        return taskKeys;
+    }
+
+    private void setPaused(String key, boolean isPaused) {
+        broker.call("update_ordering_key {queue: 'charges' ordering_key: '" + key + "' paused: " + isPaused + "}");
+    }
+
+    private void splitGroup(int partitionCount) {
+        assertEquals(
+                partitionCount,
+                broker.call(createSplit(partitionCount)).getUpdateGroup().getPartitionCount());
+    }
+
+    private static String createSplit(int partitionCount) {
+        return "update_group {group: 'payments' partition_count: " + partitionCount + "}";
+    }
+
+    private EnqueueTaskResponse enqueueTask(String key, String taskKey, String fields) {
+        return broker.call(createEnqueue(key, taskKey, fields)).getEnqueueTask();
+    }
+
+    private static String createEnqueue(String key, String taskKey, String fields) {
+        return "enqueue_task {queue: 'charges' ordering_key: '" + key + "' task_key: '" + taskKey
+                + "' payload: 'payload of " + taskKey + "' " + fields + "}";
+    }
+
+    /** Returns an ordering key that has {@code partition} among {@link #PARTITION_COUNT}. */
+    private static String findKey(int partition) {
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "key-" + index)
+                .filter(key -> Partitioning.getPartition(key, PARTITION_COUNT) == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -63,8 +63,11 @@ public final class ArrivalSchedule {
             return getProducerIndex(taskIndex, keyIndex);
         }
 
+        /** A ramp from 0 to the full rate has the arrivals of half of its duration. */
         public long getScheduledNanos() {
-            return startNanos + (long) offsetNanos;
+            double rampNanos = 1e9 * workload.warmupSeconds() * workload.rampFraction();
+            return startNanos
+                    + (long) (offsetNanos < rampNanos / 2 ? Math.sqrt(2 * rampNanos * offsetNanos) : offsetNanos + rampNanos / 2);
         }
 
         public TaskDescription createTask() {

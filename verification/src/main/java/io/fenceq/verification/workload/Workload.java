@@ -15,6 +15,7 @@ public record Workload(
         int largePayloadBytes,
         double largePayloadFraction,
         int warmupSeconds,
+        double rampFraction,
         int measuredSeconds,
         int drainTimeoutSeconds,
         int producerCount,
@@ -45,6 +46,7 @@ public record Workload(
         checkRange("largePayloadFraction", largePayloadFraction, 0, 1);
         checkRange("largePayloadBytes", largePayloadBytes, largePayloadFraction > 0 ? payloadBytes : 0, 1 << 20);
         checkRange("warmupSeconds", warmupSeconds, 0, MAX_SECONDS);
+        checkRange("rampFraction", rampFraction, 0, 1);
         checkRange("measuredSeconds", measuredSeconds, 1, MAX_SECONDS);
         checkRange("drainTimeoutSeconds", drainTimeoutSeconds, 1, MAX_SECONDS);
         checkRange("producerCount", producerCount, 1, 1000);
@@ -248,6 +250,7 @@ public record Workload(
                 largePayloadBytes,
                 largePayloadFraction,
                 warmupSeconds,
+                rampFraction,
                 measuredSeconds,
                 drainTimeoutSeconds,
                 producerCount,

@@ -8,12 +8,12 @@ import com.google.common.primitives.Longs;
  */
 final class LoadPacing {
     static final long PERIOD_NANOS = 50_000_000;
-    static final long MAX_INTERVAL_NANOS = 1_500_000;
+    static final long MAX_INTERVAL_NANOS = 4_000_000;
 
     /** Up to this rate, the interval is 0. */
     private static final double UNPACED_REQUESTS_PER_SECOND = 30_000;
 
-    private static final double FULLY_PACED_REQUESTS_PER_SECOND = 100_000;
+    private static final double FULLY_PACED_REQUESTS_PER_SECOND = 210_000;
 
     private long periodStartNanos;
     private long periodStartCount;

@@ -13,7 +13,7 @@ class LoadPacingTest {
 
         assertEquals(0, pacing.updateInterval(PERIOD_NANOS, 1_000));
         assertEquals(0, pacing.updateInterval(PERIOD_NANOS + 1, 4_000));
-        assertEquals(MAX_INTERVAL_NANOS / 2, pacing.updateInterval(2 * PERIOD_NANOS, 4_250));
+        assertEquals(MAX_INTERVAL_NANOS / 2, pacing.updateInterval(2 * PERIOD_NANOS, 7_000));
         assertEquals(MAX_INTERVAL_NANOS, pacing.updateInterval(3 * PERIOD_NANOS, 100_000));
         assertEquals(0, pacing.updateInterval(4 * PERIOD_NANOS, 100_001));
     }

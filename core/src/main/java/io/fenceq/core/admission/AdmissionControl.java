@@ -17,14 +17,19 @@ public final class AdmissionControl {
     /** The cost of the largest valid batch. Its parts arrive at once, and must all fit into an idle owner. */
     private static final int MAX_BATCH_COST = Costs.computeCost(Enqueues.MAX_BATCH_TASKS, Enqueues.MAX_BATCH_BYTES);
 
+    final Runnable onChunkStarted;
     private final Context context;
     private final IntToLongFunction minStoreNanosByGroup;
     private final List<WorkScheduler> schedulers = new ArrayList<>();
     private final LongLinkedOpenHashSet sampledKeys = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet abandonedEnqueueIds = new LongLinkedOpenHashSet();
 
-    /** {@code minStoreNanosByGroup} gives the lowest recent latency of any store request. */
-    public AdmissionControl(Context context, IntToLongFunction minStoreNanosByGroup) {
+    /**
+     * @param minStoreNanosByGroup gives the lowest recent latency of any store request
+     * @param onChunkStarted runs each time that a chunk of waiting work has started at once
+     */
+    public AdmissionControl(Context context, IntToLongFunction minStoreNanosByGroup, Runnable onChunkStarted) {
+        this.onChunkStarted = onChunkStarted;
         this.minStoreNanosByGroup = minStoreNanosByGroup;
         this.context = context;
     }

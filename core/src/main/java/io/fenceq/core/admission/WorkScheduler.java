@@ -202,7 +202,7 @@ public final class WorkScheduler {
      */
     void startWaitingWork() {
         windows.updateSizes(!flowsByServedCost.isEmpty());
-        while (!flowsByServedCost.isEmpty() && hasCapacity()) {
+        for (int turnCount = 1; !flowsByServedCost.isEmpty() && hasCapacity(); turnCount++) {
             if (regularEnqueues.isEmpty()) arrivalOrderCredit = 0;
             if (arrivalOrderCredit > 0) {
                 long queueId = regularEnqueues.iterator().next().call.getFirstQueueId();
@@ -210,6 +210,7 @@ public final class WorkScheduler {
             } else {
                 arrivalOrderCredit += serveFlow(flowsByServedCost.remove());
             }
+            if (turnCount % context.options.getChunkCallCount() == 0) owner.onChunkStarted.run();
         }
         long nextStartNanos = windows.getNextBulkStartNanos();
         if (!flowsByServedCost.isEmpty() && nextStartNanos > context.getNanos()) pacingTimer.scheduleBy(nextStartNanos);

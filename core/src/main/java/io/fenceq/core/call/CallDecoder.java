@@ -25,9 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallDecoder {
     private static final byte[] NO_TEXT = new byte[0];
-    private static final int MAX_REUSED_BYTES = 256 << 10;
 
-    private final byte[] reusedInput = new byte[MAX_REUSED_BYTES];
     private final LongArrayList queueIds = new LongArrayList();
     private final IntArrayList callIds = new IntArrayList();
     private final FieldWriter otherFields = new FieldWriter();
@@ -35,12 +33,10 @@ public final class CallDecoder {
     private final FieldWriter headers = new FieldWriter();
     private final FieldWriter body = new FieldWriter();
 
-    /** Returns the calls of {@code GatewayFrame.requests}. They share no memory with the frame. */
-    public List<ShardCall> decodeCalls(ByteString requests, ShardCall.Responder responder) {
+    /** Returns the next calls of {@code GatewayFrame.requests}. They share no memory with {@code input}. */
+    public List<ShardCall> decodeCalls(FieldReader input, int maxCount, ShardCall.Responder responder) {
         List<ShardCall> calls = new ArrayList<>();
-        byte[] bytes = requests.size() <= MAX_REUSED_BYTES ? reusedInput : new byte[requests.size()];
-        requests.copyTo(bytes, 0);
-        for (var input = new FieldReader(bytes, 0, requests.size()); input.hasRemaining(); ) {
+        while (input.hasRemaining() && calls.size() < maxCount) {
             var call = new ShardCall(responder);
             int outerEndOffset = input.enterDelimitedMessage();
             decodeEnvelope(input, call);

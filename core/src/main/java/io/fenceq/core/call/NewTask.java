@@ -1,4 +1,5 @@
 package io.fenceq.core.call;
+import static java.util.Objects.requireNonNull;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -30,6 +31,7 @@ public final class NewTask {
     public int callIdPrefix;
 
     private @Nullable RowDigest taskRow;
+    private @Nullable RowDigest keyRow;
 
     NewTask(
             byte[] taskKey,
@@ -56,9 +58,19 @@ public final class NewTask {
         return MutableTaskRecord.joinCallId(callIdPrefix, callId);
     }
 
-    public RowDigest getTaskRow(RowKeys rowKeys) {
-        if (taskRow == null) taskRow = rowKeys.digestKey(queueId, taskKey);
-        return taskRow;
+    /** The owner calls it once, on the task's arrival. */
+    public void digestKeys(RowKeys rowKeys, long groupId) {
+        taskRow = rowKeys.digestKey(queueId, taskKey);
+        if (orderingKey.length > 0) keyRow = rowKeys.digestKey(groupId, orderingKey);
+    }
+
+    public RowDigest getTaskRow() {
+        return requireNonNull(taskRow);
+    }
+
+    /** Returns null if the task has no ordering key. */
+    public @Nullable RowDigest getKeyRow() {
+        return keyRow;
     }
 
     public String getTaskKey() {

@@ -67,6 +67,11 @@ public record BrokerOptions(
         return maxPageRows / 8;
     }
 
+    /** Returns how many calls an owner takes through all their stages at a time. Their objects fit the second-level cache. */
+    public int getChunkCallCount() {
+        return Math.max(4, maxPageRows / 8);
+    }
+
     /** Returns how many partitions an owner keeps in memory. One takes up to twice as much as a lease. */
     public int getMaxPartitions() {
         return maxLeases / 2;

@@ -27,6 +27,9 @@ public final class StorePipelines {
     /** The buffer in which every shard encodes its commits. */
     final Mutations.Builder mutations = new Mutations.Builder();
 
+    /** Since the last {@link #flush}. A batch may have been sealed meanwhile. */
+    final List<Tenure> tenuresWithLargeBatch = new ArrayList<>();
+
     final Context context;
     private final Store store;
     private final int ownerThreadCount;
@@ -89,8 +92,15 @@ public final class StorePipelines {
                         Latency.STORE_READ));
     }
 
+    /** Encodes the large open batches now, instead of when their request leaves. The caller is between two atomic changes. */
+    public void sealLargeBatches() {
+        tenuresWithLargeBatch.forEach(Tenure::sealBatchIfLarge);
+        tenuresWithLargeBatch.clear();
+    }
+
     /** A write leaves when a read is answered, so an enqueue waits for the pacing of only one of its two requests. */
     public void flush() {
+        tenuresWithLargeBatch.clear();
         for (int group = 0; group < writes.size(); group++) {
             RequestPipeline<ReadOperation, ReadResult> read = reads.get(group);
             RequestPipeline<WriteOperation, WriteResult> write = writes.get(group);

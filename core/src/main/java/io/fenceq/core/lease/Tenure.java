@@ -39,6 +39,9 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     /** The limit on the rows of one atomic change. It leaves room for the changes that precede it in its commit. */
     public static final int MAX_CHANGE_BYTES = MAX_COMMIT_BYTES - (4 << 20);
 
+    /** A batch of this fraction of the maximum has so many tasks that the rows which each commit writes do not matter. */
+    private static final int LARGE_BATCH_DIVISOR = 16;
+
     private static final int ID_OFFSET_BITS = 20;
     private static final int COMMIT_OVERHEAD_BYTES = 48;
 
@@ -79,6 +82,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
         long estimatedBytes;
         boolean isNeeded;
+        boolean isLarge;
         boolean hasCompletion;
         boolean wasSent;
         long shardTimeMillis;
@@ -295,7 +299,17 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     /** Bounds the size of a commit. The caller is between two atomic changes. */
     public void sealBatchIfFull() {
         open.estimatedBytes += listener.countAddedBytes();
-        if (open.estimatedBytes >= context.options.maxBatchBytes()) sealBatch();
+        if (open.estimatedBytes >= context.options.maxBatchBytes()) {
+            sealBatch();
+        } else if (!open.isLarge && open.estimatedBytes >= context.options.maxBatchBytes() / LARGE_BATCH_DIVISOR) {
+            open.isLarge = true;
+            pipelines.tenuresWithLargeBatch.add(this);
+        }
+    }
+
+    /** See {@link StorePipelines#sealLargeBatches}. */
+    void sealBatchIfLarge() {
+        if (open.isLarge && !isFenced) sealBatch();
     }
 
     @Override

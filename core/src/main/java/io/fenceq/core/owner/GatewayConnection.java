@@ -135,7 +135,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
         for (PollOffer offer : frame.getPollOffersList()) {
             owner.dispatcher.pollTurns.setWaitingPollCount(getSubscriber(offer.getPoolId()), offer.getPollCount());
         }
-        owner.handleCalls(owner.callDecoder.decodeCalls(frame.getRequests(), this));
+        owner.context.writers.readFields(frame.getRequests(), input -> owner.handleCalls(input, this));
         for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
         for (Probe probe : frame.getProbesList()) {
             Subscriber subscriber = getSubscriber(probe.getPoolId());

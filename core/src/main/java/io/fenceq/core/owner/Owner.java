@@ -1,4 +1,6 @@
 package io.fenceq.core.owner;
+import io.fenceq.core.common.Receipt;
+import io.fenceq.protocol.wire.FieldReader;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
@@ -69,7 +71,7 @@ public final class Owner {
     final PendingRequestLimit admission;
     final AdmissionControl admissionControl;
     final FrameWriter.Outbox outbox;
-    final CallDecoder callDecoder = new CallDecoder();
+    private final CallDecoder callDecoder = new CallDecoder();
 
     private final Int2ObjectMap<AssignedShard> shardsById = new Int2ObjectLinkedOpenHashMap<>();
     private final List<AssignedShard> calledShards = new ArrayList<>();
@@ -102,7 +104,7 @@ public final class Owner {
         this.context = context;
         this.pipelines = pipelines;
         this.membership = membership;
-        admissionControl = new AdmissionControl(context, pipelines::getMinLatencyNanos);
+        admissionControl = new AdmissionControl(context, pipelines::getMinLatencyNanos, this::finishChunk);
         dispatcher = new Dispatcher(context, admissionControl);
         resources = new ShardResources(context, pipelines, brokerLeases, dispatcher.index::updateEvictedQueue);
         admission = new PendingRequestLimit(
@@ -155,14 +157,20 @@ public final class Owner {
         return callCount;
     }
 
-    void handleCalls(List<ShardCall> calls) {
-        callCount += calls.size();
-        sampler.sampleFrame(calls);
-        for (int index = 0; index < calls.size(); index++) {
-            // The digests have a loop of their own, because they would keep the cache misses from overlapping.
-            Preloader.preloadChunk(calls, index, this::digestTaskKeys);
-            Preloader.preloadChunk(calls, index, this::preloadCall);
-            handleCall(calls.get(index));
+    void handleCalls(FieldReader input, ShardCall.Responder responder) {
+        int chunkCallCount = context.options.getChunkCallCount();
+        while (input.hasRemaining()) {
+            List<ShardCall> calls = callDecoder.decodeCalls(input, chunkCallCount, responder);
+            callCount += calls.size();
+            sampler.sampleFrame(calls);
+            for (int index = 0; index < calls.size(); index++) {
+                // Each step has its own loop, because a long or dependent one keeps the cache misses from overlapping.
+                Preloader.preloadChunk(calls, index, this::digestKeys);
+                Preloader.preloadChunk(calls, index, this::preloadSlots);
+                Preloader.preloadChunk(calls, index, this::preloadTask);
+                handleCall(calls.get(index));
+            }
+            if (calls.size() == chunkCallCount) finishChunk();
         }
         for (AssignedShard shard : calledShards) {
             host.recordRequests(shard.id, shard.unrecordedRequestCount);
@@ -171,27 +179,42 @@ public final class Owner {
         calledShards.clear();
     }
 
+    /**
+     * Leases and encodes the tasks of a large batch while they are in the processor's cache. Otherwise a task would cost more
+     * in a larger batch, and an owner that has fallen behind could not catch up. See journal/cache-sized-chunks.md.
+     */
+    private void finishChunk() {
+        dispatcher.dispatchTasks();
+        pipelines.sealLargeBatches();
+    }
+
     /** The host's counters are atomic, so they are updated once per frame. */
     private void recordRequests(AssignedShard shard, int requestCount) {
         if (shard.unrecordedRequestCount == 0) calledShards.add(shard);
         shard.unrecordedRequestCount += requestCount;
     }
 
-    private int digestTaskKeys(ShardCall call) {
-        int sum = 0;
+    private int digestKeys(ShardCall call) {
         for (int index = 0; index < call.tasks.size(); index++)
-            sum += (int) call.tasks.get(index).getTaskRow(resources.rowKeys).low();
-        return sum;
+            call.tasks.get(index).digestKeys(resources.rowKeys, call.groupId);
+        return 0;
     }
 
-    private int preloadCall(ShardCall call) {
-        AssignedShard assigned = shardsById.get(call.shard);
-        Shard shard = assigned == null ? null : assigned.getShard();
-        if (shard == null) return 0;
-        int sum = call.receipt == null ? 0 : shard.preloadTask(call.receipt.taskRow());
-        for (int index = 0; index < call.tasks.size(); index++)
-            sum += shard.preloadTaskKey(call.tasks.get(index).getTaskRow(resources.rowKeys));
-        return sum;
+    private int preloadSlots(ShardCall call) {
+        Shard shard = findShard(call.shard);
+        return shard == null ? 0 : shard.preloadSlots(call);
+    }
+
+    private int preloadTask(ShardCall call) {
+        Receipt receipt = call.receipt;
+        if (receipt == null) return 0;
+        Shard shard = findShard(call.shard);
+        return shard == null ? 0 : shard.preloadTask(receipt.taskRow());
+    }
+
+    private @Nullable Shard findShard(int id) {
+        AssignedShard assigned = shardsById.get(id);
+        return assigned == null ? null : assigned.getShard();
     }
 
     private void handleCall(ShardCall call) {

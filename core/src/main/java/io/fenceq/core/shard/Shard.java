@@ -1,4 +1,5 @@
 package io.fenceq.core.shard;
+import io.fenceq.core.call.ShardCall;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.IndexEntry;
@@ -98,9 +99,16 @@ public final class Shard {
         return storage.rows.findRow(RowKeys.TASK, taskRow) instanceof TaskRow task ? task.preloadWithKey() : 0;
     }
 
-    /** Like {@link #preloadTask}, for the task key of an enqueue. */
-    public int preloadTaskKey(RowDigest taskRow) {
-        return storage.filters.preloadTask(taskRow);
+    /** Like {@link #preloadTask}, for the slots of the tables and filters in which {@code call} looks up its rows. */
+    public int preloadSlots(ShardCall call) {
+        int sum = call.receipt == null ? 0 : storage.rows.preloadSlot(RowKeys.TASK, call.receipt.taskRow());
+        for (int index = 0; index < call.tasks.size(); index++) {
+            RowDigest taskRow = call.tasks.get(index).getTaskRow();
+            RowDigest keyRow = call.tasks.get(index).getKeyRow();
+            sum += storage.filters.preloadTask(taskRow) + storage.rows.preloadSlot(RowKeys.TASK, taskRow);
+            if (keyRow != null) sum += storage.rows.preloadSlot(RowKeys.KEY, keyRow);
+        }
+        return sum;
     }
 
     public boolean isOpen() {

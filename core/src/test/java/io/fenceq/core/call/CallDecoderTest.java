@@ -1,4 +1,5 @@
 package io.fenceq.core.call;
+import io.fenceq.protocol.wire.FieldReader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -84,7 +85,7 @@ class CallDecoderTest {
     private List<ShardCall> decodeCalls(List<ShardRequest> requests) {
         var frame = new FieldWriter();
         requests.forEach(frame::writeDelimitedMessage);
-        return decoder.decodeCalls(frame.toByteString(), null);
+        return decoder.decodeCalls(new FieldReader(frame.getArray(), 0, frame.size()), requests.size(), null);
     }
 
     private static ShardRequest createEnqueue(Random random) {

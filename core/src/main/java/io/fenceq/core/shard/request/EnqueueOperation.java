@@ -74,7 +74,7 @@ final class EnqueueOperation extends RequestOperation {
                     : Passage.Task.getDefaultInstance();
             long queueId = newTask.queueId;
             partition = requirePartition(queueId);
-            task = requireNewTask(partition, newTask.getTaskRow(rowKeys));
+            task = requireNewTask(partition, newTask.getTaskRow());
             contentDigest = rowKeys.digestContent(
                     newTask.orderingKey, newTask.body, newTask.payloadOffset, newTask.payloadLength);
             deduplication =
@@ -82,9 +82,8 @@ final class EnqueueOperation extends RequestOperation {
             alternateDeduplication =
                     requireWindow(queueId, newTask.options.getDeduplication().getAlternateId());
             purgedWindows = deduplication == null ? null : new PurgedWindows(EnqueueOperation.this, rowKeys, queueId);
-            keyRow = newTask.orderingKey.length == 0
-                    ? null
-                    : requireIdleKey(partition, rowKeys.digestKey(call.groupId, newTask.orderingKey)).digest;
+            RowDigest keyDigest = newTask.getKeyRow();
+            keyRow = keyDigest == null ? null : requireIdleKey(partition, keyDigest).digest;
             predecessor = newTask.options.hasAfter()
                     ? new PredecessorCheck(EnqueueOperation.this, newTask, index, requireNonNull(keyRow))
                     : null;

@@ -91,6 +91,11 @@ public final class RowCache {
         return getTable(table).find(digest);
     }
 
+    /** Reads the memory with which {@link #findRow} begins. See {@link Preloader}. */
+    public int preloadSlot(byte table, RowDigest digest) {
+        return getTable(table).preloadSlot(digest);
+    }
+
     /** Adds a row that is not in memory, and whose stored state is known without a read. The caller pins it at once. */
     public void addLoadedRow(DigestRow row) {
         row.markLoaded();
@@ -164,6 +169,8 @@ public final class RowCache {
         List<Row> rows = writtenRows.remove().rows;
         for (int index = 0; index < rows.size(); index++) {
             Preloader.preloadChunk(rows, index);
+            Preloader.preloadChunk(
+                    rows, index, row -> row instanceof DigestRow keyed ? preloadSlot(keyed.getTable(), keyed.digest) : 0);
             unpin(rows.get(index));
         }
     }

@@ -35,6 +35,12 @@ final class RowTable {
         return rows[findSlot(digest, computeHash(digest))];
     }
 
+    /** Reads the first slot of a probe, and no row. */
+    int preloadSlot(RowDigest digest) {
+        int slot = computeHash(digest) & (hashes.length - 1);
+        return hashes[slot] + (rows[slot] == null ? 0 : 1);
+    }
+
     void add(DigestRow row) {
         if (2 * size >= hashes.length) resize(2 * hashes.length);
         int hash = computeHash(row.digest);
@@ -47,9 +53,10 @@ final class RowTable {
 
     /** Moves later rows of the same run into the gap, so that a removal leaves no tombstone. */
     void remove(DigestRow row) {
-        int gap = findSlot(row.digest, computeHash(row.digest));
-        checkState(row.equals(rows[gap]), "the row of digest=%s is not in memory", row.digest);
         int mask = hashes.length - 1;
+        int gap = computeHash(row.digest) & mask;
+        for (; !row.equals(rows[gap]); gap = (gap + 1) & mask)
+            checkState(hashes[gap] != 0, "the row of digest=%s is not in memory", row.digest);
         for (int slot = (gap + 1) & mask; hashes[slot] != 0; slot = (slot + 1) & mask) {
             if (((slot - hashes[slot]) & mask) < ((slot - gap) & mask)) continue;
             hashes[gap] = hashes[slot];

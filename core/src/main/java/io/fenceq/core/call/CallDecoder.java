@@ -1,6 +1,5 @@
 package io.fenceq.core.call;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.fenceq.core.common.HeapSizes;
 import io.fenceq.core.common.Receipt;

@@ -1,7 +1,7 @@
 package io.fenceq.core.call;
-import static java.util.Objects.requireNonNull;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowDigest;

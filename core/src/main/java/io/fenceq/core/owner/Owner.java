@@ -1,6 +1,4 @@
 package io.fenceq.core.owner;
-import io.fenceq.core.common.Receipt;
-import io.fenceq.protocol.wire.FieldReader;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
@@ -14,6 +12,7 @@ import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.PendingRequestLimit;
+import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.lease.StoreGroupMonitor;
@@ -33,6 +32,7 @@ import io.fenceq.core.shard.ShardResources;
 import io.fenceq.core.shard.partition.BrokerLeases;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.wire.FieldReader;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.StoreLayout;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;

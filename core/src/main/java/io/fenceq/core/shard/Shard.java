@@ -1,6 +1,6 @@
 package io.fenceq.core.shard;
-import io.fenceq.core.call.ShardCall;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowDigest;

@@ -1,5 +1,4 @@
 package io.fenceq.core.call;
-import io.fenceq.protocol.wire.FieldReader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -17,6 +16,7 @@ import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.FailTaskRequest;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.wire.FieldReader;
 import io.fenceq.protocol.wire.FieldWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -67,7 +67,10 @@ public final class ArrivalSchedule {
         public long getScheduledNanos() {
             double rampNanos = 1e9 * workload.warmupSeconds() * workload.rampFraction();
             return startNanos
-                    + (long) (offsetNanos < rampNanos / 2 ? Math.sqrt(2 * rampNanos * offsetNanos) : offsetNanos + rampNanos / 2);
+                    + (long)
+                            (offsetNanos < rampNanos / 2
+                                    ? Math.sqrt(2 * rampNanos * offsetNanos)
+                                    : offsetNanos + rampNanos / 2);
         }
 
         public TaskDescription createTask() {

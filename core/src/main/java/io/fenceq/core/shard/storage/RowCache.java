@@ -170,7 +170,9 @@ public final class RowCache {
         for (int index = 0; index < rows.size(); index++) {
             Preloader.preloadChunk(rows, index);
             Preloader.preloadChunk(
-                    rows, index, row -> row instanceof DigestRow keyed ? preloadSlot(keyed.getTable(), keyed.digest) : 0);
+                    rows,
+                    index,
+                    row -> row instanceof DigestRow keyed ? preloadSlot(keyed.getTable(), keyed.digest) : 0);
             unpin(rows.get(index));
         }
     }

@@ -2,6 +2,8 @@ package io.fenceq.core.membership;
 
 import io.fenceq.store.StoreLayout;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +27,17 @@ public record BrokerLocation(String zone, int setIndex, int setCount, int coreCo
     /** Returns the groups of the preferred replica set, or none without a preference. */
     List<Integer> listPreferredGroups(StoreLayout layout) {
         return setCount == 1 || layout.findSet(setIndex) == null ? List.of() : layout.listGroups(setIndex);
+    }
+
+    /**
+     * Returns {@code reportedGroups} and the {@code previousGroups} of each replica set that has none of those, in ascending order. So
+     * a group stays near while its node is down, and the restart of a store node moves no shard.
+     */
+    static List<Integer> mergeNearGroups(List<Integer> reportedGroups, List<Integer> previousGroups, StoreLayout layout) {
+        Set<Integer> reportedSetIndexes = reportedGroups.stream().map(layout::getSetIndex).collect(Collectors.toSet());
+        Stream<Integer> retainedGroups = previousGroups.stream()
+                .filter(group -> !reportedSetIndexes.contains(layout.getSetIndex(group)) && layout.hasGroup(group));
+        return Stream.concat(reportedGroups.stream(), retainedGroups).sorted().toList();
     }
 
     /** Returns the groups that are both near and preferred, or else those that are preferred, or else those that are near. */

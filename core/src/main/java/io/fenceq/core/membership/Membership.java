@@ -313,13 +313,12 @@ public final class Membership {
         updateClaim();
     }
 
-    /** The near groups stay while their node is down, so that the restart of a store node moves no shard. */
     private void updateClaim() {
         if (context.layout.groupCount() == 1 || !self.equals(membersByIncarnation.get(self.incarnation()))) return;
         List<Integer> nearGroups = BrokerLocation.selectGroups(
-                store.listNearGroups(location.zone()), location.listPreferredGroups(context.layout));
-        PlacementState.Builder newState = state.toBuilder();
-        if (!nearGroups.isEmpty()) newState.clearNearGroups().addAllNearGroups(nearGroups);
+                BrokerLocation.mergeNearGroups(store.listNearGroups(location.zone()), state.getNearGroupsList(), context.layout),
+                location.listPreferredGroups(context.layout));
+        PlacementState.Builder newState = state.toBuilder().clearNearGroups().addAllNearGroups(nearGroups);
         var newSelf = new Peer(self, newState.build());
         List<Peer> peers = placement.peers.stream()
                 .filter(peer -> peer.getZonePriority() == state.getZonePriority())

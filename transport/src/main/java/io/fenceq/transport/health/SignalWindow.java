@@ -49,6 +49,7 @@ final class SignalWindow {
     }
 
     Optional<Double> getPeakValue() {
-        return values.stream().max(Double::compare);
+        // With a stream here, JDK 25 needs about 15 s of CPU time to compile a caller. See journal/scale.md.
+        return values.isEmpty() ? Optional.empty() : Optional.of(Collections.max(values));
     }
 }

@@ -33,8 +33,10 @@ public record BrokerLocation(String zone, int setIndex, int setCount, int coreCo
      * Returns {@code reportedGroups} and the {@code previousGroups} of each replica set that has none of those, in ascending order. So
      * a group stays near while its node is down, and the restart of a store node moves no shard.
      */
-    static List<Integer> mergeNearGroups(List<Integer> reportedGroups, List<Integer> previousGroups, StoreLayout layout) {
-        Set<Integer> reportedSetIndexes = reportedGroups.stream().map(layout::getSetIndex).collect(Collectors.toSet());
+    static List<Integer> mergeNearGroups(
+            List<Integer> reportedGroups, List<Integer> previousGroups, StoreLayout layout) {
+        Set<Integer> reportedSetIndexes =
+                reportedGroups.stream().map(layout::getSetIndex).collect(Collectors.toSet());
         Stream<Integer> retainedGroups = previousGroups.stream()
                 .filter(group -> !reportedSetIndexes.contains(layout.getSetIndex(group)) && layout.hasGroup(group));
         return Stream.concat(reportedGroups.stream(), retainedGroups).sorted().toList();

@@ -316,7 +316,8 @@ public final class Membership {
     private void updateClaim() {
         if (context.layout.groupCount() == 1 || !self.equals(membersByIncarnation.get(self.incarnation()))) return;
         List<Integer> nearGroups = BrokerLocation.selectGroups(
-                BrokerLocation.mergeNearGroups(store.listNearGroups(location.zone()), state.getNearGroupsList(), context.layout),
+                BrokerLocation.mergeNearGroups(
+                        store.listNearGroups(location.zone()), state.getNearGroupsList(), context.layout),
                 location.listPreferredGroups(context.layout));
         PlacementState.Builder newState = state.toBuilder().clearNearGroups().addAllNearGroups(nearGroups);
         var newSelf = new Peer(self, newState.build());

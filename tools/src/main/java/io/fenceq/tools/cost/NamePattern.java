@@ -11,6 +11,8 @@ enum NamePattern {
     NAMESPACES,
     /** The same, but all queues of one namespace are created before those of the next. */
     SEQUENTIAL,
+    /** All queues are in one namespace, and each pool subscribes to a longer prefix. */
+    SINGLE,
     /** Each pool lists the exact names of its queues. */
     LISTS,
     /** Each queue is its own namespace, so they take all shards round-robin, in random order, as in a store of release 0.4.1. */
@@ -24,7 +26,7 @@ enum NamePattern {
 
     List<String> listSelectors(Workload workload, int poolIndex) {
         return switch (this) {
-            case NAMESPACES, SEQUENTIAL, FLAT -> List.of(getPrefix(poolIndex) + "*");
+            case NAMESPACES, SEQUENTIAL, SINGLE, FLAT -> List.of(getPrefix(poolIndex) + "*");
             case WILDCARD -> List.of("*");
             case LISTS ->
                 IntStream.iterate(
@@ -37,7 +39,7 @@ enum NamePattern {
     }
 
     private String getPrefix(int poolIndex) {
-        return "cost.p" + poolIndex + ".";
+        return "cost.p" + poolIndex + (this == SINGLE ? "-" : ".");
     }
 
     @Override

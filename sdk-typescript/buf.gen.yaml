@@ -23,6 +23,8 @@ managed:
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.TaskStatus.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.TaskPayload.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.KeyHistoryEntry.task_id }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.GroupEvent.task_id }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.GroupEvent.offset }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.RepairTaskRequest.expected_task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.RepairTaskRequest.max_successor_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.Partition.read_watermark }

@@ -4,7 +4,7 @@ import { COMPLETION, convertHandlerError, createFailure, createRelease, MAX_ERRO
 import type { Outcome } from "./outcome.js";
 import type { ExtendLeaseResponse, LeasedTask, Problem, Request, Response } from "./protocol.js";
 import { Task, type TaskHandler } from "./task.js";
-import { copyContent, copyPayload, type StepRequest } from "./task-request.js";
+import { copyAwaitSignal, copyContent, copyPayload, type StepRequest } from "./task-request.js";
 import { getTimeMillis, schedule } from "./time.js";
 import type { WorkerSession } from "./worker-session.js";
 import type { WorkerStream } from "./worker-stream.js";
@@ -93,7 +93,8 @@ export class Attempt {
 
   setNextStep(queue: string, step: StepRequest): void {
     this.checkPlainCompletion();
-    const nextStep = { queue, headers: new Map<string, string>(), delayMillis: 0 };
+    const awaitSignal = step.awaitSignal && copyAwaitSignal(step.awaitSignal);
+    const nextStep = { queue, headers: new Map<string, string>(), delayMillis: 0, awaitSignal };
     this.completionBytes = copyContent(step, nextStep);
     this.completion = (receipt) => ({ id: 0, completeTask: { receipt, nextStep } });
   }

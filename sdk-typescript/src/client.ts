@@ -1,13 +1,14 @@
 import { FenceqAdmin } from "./admin.js";
+import { convertArguments } from "./errors.js";
 import { createLinkOpener, loadCredentials, type Credentials, type LinkOpener } from "./grpc-link.js";
 import { watchLeases } from "./lease-thread.js";
 import { resolveClientOptions, resolveWorkerOptions } from "./options.js";
 import type { ClientOptions, ClientSettings, WorkerOptions } from "./options.js";
 import { Producer } from "./producer.js";
 import type { DeepPartial, EnqueueTaskResponse, Operation, Queue, QueueSettings } from "./protocol.js";
-import type { Request, Response, TaskStatus } from "./protocol.js";
+import type { Request, Response, SendSignalResponse, TaskStatus } from "./protocol.js";
 import type { TaskHandler } from "./task.js";
-import { measureText, toKeyText, toQueueName, type TaskRequest } from "./task-request.js";
+import { copyPayload, measureText, toKeyText, toQueueName, type TaskRequest } from "./task-request.js";
 import { Worker } from "./worker.js";
 import { WorkerSession } from "./worker-session.js";
 
@@ -96,6 +97,26 @@ export class FenceqClient {
     waitMillis: number,
   ): Promise<TaskStatus> {
     return this.call("getTask", { queue, taskKey, orderingKey, waitMillis });
+  }
+
+  /**
+   * Gives a task the signal `name`, which it keeps until a step awaits it. Resolves after the commit. A repeat with the
+   * same payload is a duplicate. See `getTask` for `orderingKey`.
+   */
+  async sendSignal(
+    queue: string,
+    taskKey: string,
+    orderingKey: string | undefined,
+    name: string,
+    payload: Uint8Array | string,
+  ): Promise<SendSignalResponse> {
+    return this.call("sendSignal", {
+      queue,
+      taskKey,
+      orderingKey,
+      name,
+      payload: convertArguments(() => copyPayload(payload)),
+    });
   }
 
   /** Runs any operation of the API, with retries. An enqueue made this way is not ordered with other calls. */

@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import { types } from "node:util";
 import { createArgumentProblem } from "./errors.js";
-import type { EnqueueTaskRequest, NextStep, Predecessor, Problem } from "./protocol.js";
+import type { AwaitSignal, EnqueueTaskRequest, NextStep, Predecessor, Problem } from "./protocol.js";
 import { filterTraceContext, type TraceContext } from "./trace-context.js";
 
 export interface TaskRequest {
@@ -29,9 +29,12 @@ export interface TaskRequest {
 }
 
 /** The next step of a task. Of the current step's headers, only the trace context is passed on by default. */
-export type StepRequest = Pick<TaskRequest, "payload" | "headers" | "delayMillis" | "traceContext">;
+export type StepRequest = Pick<TaskRequest, "payload" | "headers" | "delayMillis" | "traceContext"> & {
+  /** Instead of a delay: the step is handed out once the task has this signal, or at the timeout. */
+  awaitSignal?: AwaitSignal;
+};
 
-export const STEP_FIELDS: readonly (keyof StepRequest)[] = ["payload", "headers", "delayMillis", "traceContext"];
+export const STEP_FIELDS = ["payload", "headers", "delayMillis", "traceContext"] as const;
 const TASK_FIELDS: readonly (keyof TaskRequest)[] = [
   "taskKey",
   "orderingKey",
@@ -41,7 +44,7 @@ const TASK_FIELDS: readonly (keyof TaskRequest)[] = [
   "scheduleAt",
   "after",
 ];
-const API_FIELD_PATTERN = new RegExp(`^(${TASK_FIELDS.join("|")}|deduplication|useSharedDelay)$`, "i");
+const API_FIELD_PATTERN = new RegExp(`^(${TASK_FIELDS.join("|")}|awaitSignal|deduplication|useSharedDelay)$`, "i");
 
 /** Exceeds the tags, lengths and numbers of an encoded task, or of one header. */
 const FIELD_OVERHEAD_BYTES = 64;
@@ -128,7 +131,7 @@ export function digestContent({ payload, orderingKey = "" }: EnqueueTaskRequest)
 }
 
 /** Copies the payload, headers and delay, and returns an upper bound on the encoded size of `target` so far. */
-export function copyContent(request: StepRequest, target: NextStep): number {
+export function copyContent(request: StepRequest, target: Omit<NextStep, "awaitSignal">): number {
   const { delayMillis = 0 } = request;
   if (!Number.isSafeInteger(delayMillis)) throw new TypeError(`delayMillis must be an integer: ${delayMillis}`);
   target.delayMillis = delayMillis;
@@ -140,6 +143,13 @@ export function copyContent(request: StepRequest, target: NextStep): number {
     target.headers.set(name as string, value as string);
   }
   return byteCount;
+}
+
+export function copyAwaitSignal({ name, timeoutMillis }: AwaitSignal): AwaitSignal {
+  measureText("awaitSignal.name", name);
+  if (!Number.isSafeInteger(timeoutMillis))
+    throw new TypeError(`awaitSignal.timeoutMillis must be an integer: ${timeoutMillis}`);
+  return { name, timeoutMillis };
 }
 
 /** Refuses other collections, such as arrays and the Headers of fetch, because their entries are not properties. */

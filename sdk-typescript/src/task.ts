@@ -29,6 +29,8 @@ export class Task {
   readonly enqueuedAt: number;
   /** Starts at 1. See `continueWith`. */
   readonly step: number;
+  /** Present if the step has `awaitSignal`. It has a payload unless it has timed out. */
+  readonly receivedSignal: { name: string; payload: Buffer | undefined; timedOut: boolean } | undefined;
   readonly #cancellation: AbortController;
   readonly #attempt: CompletionReceiver;
 
@@ -44,6 +46,12 @@ export class Task {
     this.skippedAttemptCount = task.skippedAttemptCount ?? 0;
     this.enqueuedAt = task.enqueuedAt;
     this.step = task.step ?? 1;
+    const { signal } = task;
+    this.receivedSignal = signal && {
+      name: signal.name,
+      payload: signal.payload && Buffer.from(signal.payload),
+      timedOut: signal.timedOut === true,
+    };
     this.#cancellation = cancellation;
     this.#attempt = attempt;
   }
@@ -53,7 +61,7 @@ export class Task {
    * group, before any later task of its ordering key. If the broker refuses the step, the attempt fails.
    */
   continueWith(queue: string, step: StepRequest): void {
-    checkFieldNames(step, STEP_FIELDS);
+    checkFieldNames(step, [...STEP_FIELDS, "awaitSignal"]);
     this.#attempt.setNextStep(queue, { traceContext: this.traceContext, ...step });
   }
 

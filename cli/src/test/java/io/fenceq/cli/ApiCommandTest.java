@@ -233,6 +233,23 @@ class ApiCommandTest {
     }
 
     @Test
+    void signalsWaitingStep() throws Exception {
+        runSuccessfully("queue create settlements --group settlements");
+        runSuccessfully("task enqueue settlements payment-1 --payload x");
+        runSuccessfully("task complete " + leaseTask("settlements")
+                + " --next-queue settlements --payload y --await-signal settled --signal-timeout 1h");
+        assertEquals(
+                "settled",
+                readJson("task show settlements payment-1").get("awaitedSignal").asText());
+        assertFalse(readJson("task signal settlements payment-1 settled --payload ok")
+                .get("duplicate")
+                .asBoolean());
+        assertEquals(
+                "{\"name\":\"settled\",\"payload\":\"ok\"}",
+                readJson("task lease --wait 30s settlements").get("signal").toString());
+    }
+
+    @Test
     void sharesRateLimitBetweenQueues() throws Exception {
         assertEquals(
                 3,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.fenceq.client.connection.ClientEnvironment;
 import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.v1.CreateQueueRequest;
@@ -15,6 +16,8 @@ import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.SendSignalRequest;
+import io.fenceq.protocol.v1.SendSignalResponse;
 import io.fenceq.protocol.v1.TaskStatus;
 import java.time.Duration;
 import java.util.List;
@@ -154,6 +157,22 @@ public final class FenceqClient implements AutoCloseable {
         if (!wait.isZero()) request.setWaitMillis(wait.toMillis());
         if (orderingKey != null) request.setOrderingKey(orderingKey);
         return call(Request.newBuilder().setGetTask(request)).getGetTask();
+    }
+
+    /**
+     * Gives a task the signal {@code name}, which it keeps until a step {@linkplain StepRequest#withAwaitedSignal awaits} it.
+     * Returns after the commit. A repeat with the same payload is a duplicate. See {@link #getTask} for {@code orderingKey}.
+     */
+    @CanIgnoreReturnValue
+    public SendSignalResponse sendSignal(
+            String queue, String taskKey, @Nullable String orderingKey, String name, ByteString payload) {
+        var signal = SendSignalRequest.newBuilder()
+                .setQueue(queue)
+                .setTaskKey(taskKey)
+                .setName(name)
+                .setPayload(payload);
+        if (orderingKey != null) signal.setOrderingKey(orderingKey);
+        return call(Request.newBuilder().setSendSignal(signal)).getSendSignal();
     }
 
     /** Returns the operations that change queues, and that inspect and repair tasks. */

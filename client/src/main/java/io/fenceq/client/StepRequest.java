@@ -1,6 +1,7 @@
 package io.fenceq.client;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.protocol.v1.AwaitSignal;
 import io.fenceq.protocol.v1.NextStep;
 import java.time.Duration;
 import java.util.Map;
@@ -34,6 +35,15 @@ public final class StepRequest {
     /** The step is not handed out before {@code delay} has passed, and the task holds its ordering key meanwhile. */
     public StepRequest withDelay(Duration delay) {
         return new StepRequest(step.toBuilder().setDelayMillis(delay.toMillis()));
+    }
+
+    /**
+     * Instead of a delay: the step is handed out once the task has the signal {@code name}, or after {@code timeout}. The task holds
+     * its ordering key meanwhile. See {@link Task#signal} and {@link FenceqClient#sendSignal}.
+     */
+    public StepRequest withAwaitedSignal(String name, Duration timeout) {
+        return new StepRequest(step.toBuilder()
+                .setAwaitSignal(AwaitSignal.newBuilder().setName(name).setTimeoutMillis(timeout.toMillis())));
     }
 
     NextStep toProto(String queue, Map<String, String> defaultHeaders) {

@@ -8,6 +8,7 @@ import io.fenceq.protocol.IdempotencyKeys;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.NextStep;
+import io.fenceq.protocol.v1.Signal;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,11 @@ public final class Task {
     /** {@link #attempt} minus this is the number of the task's hand-outs. */
     public int skippedAttemptCount() {
         return task.getSkippedAttemptCount();
+    }
+
+    /** The signal's payload, or that it has timed out; null unless the step was started {@linkplain StepRequest#withAwaitedSignal with one}. */
+    public @Nullable Signal signal() {
+        return task.hasSignal() ? task.getSignal() : null;
     }
 
     public AttemptId attemptId() {

@@ -90,6 +90,7 @@ class OpenApiTest {
         callOperation("failTask", "{'receipt': '" + leaseTask() + "', 'permanent': true}");
 
         callOperation("getTask", "{" + keyed + ", 'taskKey': 'text'}");
+        callOperation("sendSignal", "{" + keyed + ", 'taskKey': 'text', 'name': 'settled', 'payload': 'p'}");
         callOperation("getTaskPayload", "{" + keyed + ", 'taskKey': 'text', 'reason': 'review'}");
         callOperation("getGroup", "{'group': 'g'}");
 

@@ -43,7 +43,8 @@ class AuthorizationTest {
         PRODUCE    | enqueue_tasks {tasks {queue: 'billing.own' task_key: 't' payload: ''} tasks {queue: '$.own'}}
         PRODUCE    | get_task {queue: '$.own' task_key: 't' content_digest: 1}
         CONSUME    | lease_tasks {queues: 'billing.own' queues: '$.own'}
-        CONSUME    | lease_tasks {queues: '$.*'}
+        PRODUCE    | send_signal {queue: '$.own' task_key: 't' name: 'n' payload: ''}
+            CONSUME    | lease_tasks {queues: '$.*'}
         READ       | get_task {queue: '$.own' task_key: 't'}
         READ       | list_tasks {queue: '$.own' state: READY}
         READ       | get_ordering_key {queue: '$.own' ordering_key: 'k'}

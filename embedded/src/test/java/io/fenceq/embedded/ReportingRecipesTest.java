@@ -3,8 +3,10 @@ package io.fenceq.embedded;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.client.FenceqAdmin;
 import io.fenceq.client.FenceqClient;
+import io.fenceq.client.StepRequest;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.TaskErrors;
@@ -57,5 +59,28 @@ class ReportingRecipesTest {
         assertTrue(
                 TaskErrors.getLastError(charge).startsWith("the result was refused: PAYLOAD_TOO_LARGE"),
                 charge::toString);
+    }
+
+    @Test
+    void waitsForAWebhook(FenceqClient client) {
+        client.createQueue("payouts", "payouts");
+        client.createQueue("settlements", "payouts");
+        client.startWorker(
+                "payouts",
+                WorkerOptions.getDefaults(),
+                task -> task.continueWith(
+                        "settlements",
+                        StepRequest.of(task.payload()).withAwaitedSignal("settled", Duration.ofHours(1))));
+        client.startWorker(
+                "settlements",
+                WorkerOptions.getDefaults(),
+                task -> task.setResult(task.signal().getPayload()));
+        client.enqueueTask("payouts", TaskRequest.of("payout-81", "9 EUR").withOrderingKey("account-7"));
+        client.sendSignal("payouts", "payout-81", "account-7", "settled", ByteString.copyFromUtf8("paid"));
+        assertEquals(
+                "paid",
+                client.waitForTask("payouts", "payout-81", "account-7", WAIT)
+                        .getResult()
+                        .toStringUtf8());
     }
 }

@@ -37,6 +37,7 @@ public record HttpRoute(HttpMethod method, List<String> segments, ApiOperation o
             create(GET, "/v1/groups/{group}", OperationCase.GET_GROUP),
             create(PATCH, "/v1/groups/{group}", OperationCase.UPDATE_GROUP),
             create(GET, "/v1/groups/{group}/events", OperationCase.LIST_EVENTS),
+            create(POST, "/v1/queues/{queue}/tasks/{taskKey}/signals/{name}", OperationCase.SEND_SIGNAL),
             create(GET, "/v1/permissions", OperationCase.GET_PERMISSIONS),
             create(GET, "/v1/queues/{queue}/keys/{orderingKey}/history", OperationCase.LIST_KEY_HISTORY),
             create(GET, "/v1/backlogs", OperationCase.LIST_BACKLOGS),

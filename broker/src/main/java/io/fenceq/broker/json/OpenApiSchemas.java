@@ -18,6 +18,8 @@ import java.util.Set;
 final class OpenApiSchemas {
     /** The request fields without a default, which proto3 cannot express. */
     private static final Set<String> REQUIRED_INPUTS = Set.of(
+            "AwaitSignal.name",
+            "AwaitSignal.timeoutMillis",
             "CompleteTaskRequest.receipt",
             "CreateQueueRequest.orderingGroup",
             "Deduplication.id",
@@ -38,6 +40,7 @@ final class OpenApiSchemas {
             "RepairTasksRequest.action",
             "RepairTasksRequest.state",
             "SearchTasksRequest.text",
+            "SendSignalRequest.payload",
             "UpdateOrderingKeyRequest.paused");
 
     /** A request needs at least one of these fields, if it has any of them. */

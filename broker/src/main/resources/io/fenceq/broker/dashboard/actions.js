@@ -72,6 +72,7 @@ export function createTaskButtons(task) {
     isActionAllowed("read-payload") &&
       task.resultSize !== undefined &&
       createButton("Show result", () => showResult(task)),
+    isActionAllowed("produce") && Boolean(task.awaitedSignal) && createButton("Send signal", () => confirmSignal(task)),
     isActionAllowed("administer") &&
       repairs.map((action) =>
         createButton(REPAIR_LABELS[action], () => confirmRepair(action, task), getVariant(action)),
@@ -125,6 +126,25 @@ function confirmRepair(action, task) {
     createElement(`button.${getVariant(action)}`, REPAIR_LABELS[action]),
     (fields) => runChange(() => sendRepair(fields)),
   );
+}
+
+function confirmSignal(task) {
+  const { queue, taskKey, orderingKey, awaitedSignal } = task;
+  const sendSignal = async ({ payload }) => {
+    const segments = ["queues", queue, "tasks", taskKey, "signals", awaitedSignal];
+    const { late } = await sendChange("POST", segments, { orderingKey, payload });
+    return `Sent signal ${awaitedSignal} to task ${taskKey}${late ? ", after its step had timed out" : ""}.`;
+  };
+  showConfirmation(
+    `Send signal ${awaitedSignal}?`,
+    [describeTask(task), createPayloadInput("Payload, as text")],
+    createElement("button.primary", "Send signal"),
+    (fields) => runChange(() => sendSignal(fields)),
+  );
+}
+
+function createPayloadInput(label) {
+  return createElement("label", label, createElement("input", { name: "payload", autocomplete: "off" }));
 }
 
 /** Only a pause of its ordering key keeps a task from being handed out again. */

@@ -201,6 +201,8 @@ export async function renderTask(parameters) {
     "Inherited priority": task.inheritedPriority && String(task.inheritedPriority),
     Attempts: String(task.attempt),
     Failures: String(task.failureCount),
+    "Awaited signal": task.awaitedSignal,
+    "Received signals": task.signals.join(", "),
     Result: task.resultSize !== undefined && `${formatCount(task.resultSize)} bytes`,
     Enqueued: task.enqueuedAt && formatTime(task.enqueuedAt),
     "Scheduled for": task.scheduleAt && formatTime(task.scheduleAt),
@@ -237,7 +239,9 @@ function describeStatus({ status, currentTask }) {
   return {
     awaitingWorker: `is ready, and waits for a worker of queue ${currentTask.queue}`,
     running: "is running",
-    delayed: `becomes ready in ${formatDuration(currentTask.remainingMillis ?? 0)}`,
+    delayed: `${
+      currentTask.awaitedSignal ? `awaits the signal ${currentTask.awaitedSignal}, for at most` : "becomes ready in"
+    } ${formatDuration(currentTask.remainingMillis ?? 0)}`,
     blocked: "blocks this key until it is retried or cancelled",
     keyPaused: "waits until the key is resumed",
     queuePaused: `waits until queue ${currentTask.queue} is resumed`,

@@ -88,6 +88,20 @@ final class LeaseCommands {
         @Nullable
         String nextQueue;
 
+        @Option(
+                names = "--await-signal",
+                paramLabel = "NAME",
+                description = "The next step waits for this signal, for at most --signal-timeout.")
+        @Nullable
+        String signalName;
+
+        @Option(
+                names = "--signal-timeout",
+                paramLabel = "DURATION",
+                converter = Durations.class,
+                description = "Required with --await-signal.")
+        long signalTimeoutMillis;
+
         @Option(names = "--result", paramLabel = "TEXT", description = "At most 4 KiB, which 'task show' returns.")
         @Nullable
         String result;
@@ -98,6 +112,8 @@ final class LeaseCommands {
         @Override
         ExitStatus runCommand() throws IOException {
             var completion = CompleteTaskRequest.newBuilder().setReceipt(receipt);
+            if ((signalName == null) != (signalTimeoutMillis == 0))
+                throw createUsageError("--await-signal and --signal-timeout require each other");
             if (result != null) completion.setResult(ByteString.copyFromUtf8(result));
             if (nextQueue != null) {
                 completion
@@ -106,8 +122,14 @@ final class LeaseCommands {
                         .setPayload(content.readPayload(this))
                         .putAllHeaders(content.headers)
                         .setDelayMillis(content.delayMillis);
-            } else if (content.isGiven()) {
-                throw createUsageError("a payload, header or delay requires --next-queue");
+                if (signalName != null)
+                    completion
+                            .getNextStepBuilder()
+                            .getAwaitSignalBuilder()
+                            .setName(signalName)
+                            .setTimeoutMillis(signalTimeoutMillis);
+            } else if (content.isGiven() || signalName != null) {
+                throw createUsageError("a payload, header, delay or signal requires --next-queue");
             }
             return printResult(
                     sendRequest(Request.newBuilder().setCompleteTask(completion))

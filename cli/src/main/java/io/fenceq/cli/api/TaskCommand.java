@@ -9,6 +9,8 @@ import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.ListTasksRequest;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.SendSignalRequest;
+import io.fenceq.protocol.v1.SendSignalResponse;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import java.io.IOException;
@@ -32,6 +34,7 @@ import picocli.CommandLine.TypeConversionException;
             TaskCommand.ShowCommand.class,
             TaskCommand.PayloadCommand.class,
             TaskCommand.EnqueueCommand.class,
+            TaskCommand.SignalCommand.class,
             TaskRepairCommand.RetryCommand.class,
             TaskRepairCommand.CancelCommand.class,
             TaskRepairCommand.RedriveCommand.class,
@@ -221,6 +224,34 @@ public final class TaskCommand {
                     (result.getDuplicate() ? "Already enqueued: " : "Enqueued ") + taskKey
                             + (result.getTaskId() == 0 ? "" : " as task " + result.getTaskId()) + ", which is "
                             + TaskView.formatConstant(result.getState()) + ".");
+        }
+    }
+
+    @Command(
+            name = "signal",
+            description = "Send a task a signal, which a step awaits now or later. A repeat changes nothing.")
+    static final class SignalCommand extends NamedTaskCommand {
+        @Parameters(index = "2", paramLabel = "NAME", description = "The signal's name.")
+        String name = "";
+
+        @Mixin
+        PayloadOptions content = new PayloadOptions();
+
+        @Override
+        ExitStatus runCommand() throws IOException {
+            var signal = SendSignalRequest.newBuilder()
+                    .setQueue(queue)
+                    .setTaskKey(taskKey)
+                    .setName(name)
+                    .setPayload(content.readPayload(this));
+            if (orderingKey != null) signal.setOrderingKey(orderingKey);
+            SendSignalResponse result =
+                    sendRequest(Request.newBuilder().setSendSignal(signal)).getSendSignal();
+            return printResult(
+                    result,
+                    (result.getDuplicate() ? "Already sent: signal " : "Sent signal ")
+                            + name
+                            + (result.getLate() ? ", after its step had timed out." : "."));
         }
     }
 }

@@ -66,6 +66,8 @@ public final class TaskView {
                 .addRow("Enqueued", task.hasEnqueuedAt() ? Instant.ofEpochMilli(task.getEnqueuedAt()) : "")
                 .addRow("Attempts", task.getAttempt() + ", of which " + task.getFailureCount() + " count as failures");
         if (task.hasInheritedPriority()) table.addRow("Inherited priority", task.getInheritedPriority());
+        if (task.hasAwaitedSignal()) table.addRow("Awaited signal", task.getAwaitedSignal());
+        for (String name : task.getSignalsList()) table.addRow("Received signal", name);
         if (task.hasResultSize())
             table.addRow(
                     "Result",
@@ -99,6 +101,12 @@ public final class TaskView {
                     .addRow("Ordering key", task.getOrderingKey())
                     .addRow("Attempt", task.getAttempt());
             addBody(table, task.getPayload(), task.getHeadersMap());
+            if (task.hasSignal())
+                table.addRow(
+                        "Signal " + task.getSignal().getName(),
+                        task.getSignal().getTimedOut()
+                                ? "(timed out)"
+                                : formatBytes(task.getSignal().getPayload()));
             table.addRow("Idempotency key", task.getIdempotencyKey())
                     .addRow("Receipt", task.getReceipt())
                     .printTo(output);
@@ -169,7 +177,7 @@ public final class TaskView {
             case RUNNING -> "is running";
             case DELAYED ->
                 "waits " + Durations.formatElapsed(key.getCurrentTask().getRemainingMillis())
-                        + (key.getCurrentTask().getAwaitsRetry() ? " for a retry" : " for the end of a delay");
+                        + describeDelay(key.getCurrentTask());
             case BLOCKED -> "is BLOCKED until its first task is retried or cancelled";
             case KEY_PAUSED -> "is paused";
             case QUEUE_PAUSED ->
@@ -179,6 +187,11 @@ public final class TaskView {
         return key.getPaused() && key.getStatus() != OrderingKey.Status.KEY_PAUSED
                 ? status + ", and is paused"
                 : status;
+    }
+
+    private static String describeDelay(TaskStatus task) {
+        if (task.hasAwaitedSignal()) return " for the signal " + task.getAwaitedSignal();
+        return task.getAwaitsRetry() ? " for a retry" : " for the end of a delay";
     }
 
     private static String formatArguments(String... values) {

@@ -65,6 +65,8 @@ public final class Permissions {
                         principal,
                         request.getGetTask().hasContentDigest() ? Action.PRODUCE : Action.READ,
                         request.getGetTask().getQueue());
+            case SEND_SIGNAL ->
+                findProblem(principal, Action.PRODUCE, request.getSendSignal().getQueue());
             case GET_TASK_PAYLOAD ->
                 findProblem(
                         principal,

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.proto.TaskRecord.Outcome;
+import io.fenceq.core.proto.TaskSignals;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.wire.FieldWriter;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class MutableTaskRecord {
     public boolean isPurged;
     public @Nullable ByteString result;
     public boolean hasKeyReservation;
+    public @Nullable TaskSignals signals;
     public final EventHistory history = new EventHistory();
 
     public MutableTaskRecord() {}
@@ -113,6 +115,7 @@ public final class MutableTaskRecord {
         isPurged = record.getIsPurged();
         result = record.hasResult() ? record.getResult() : null;
         hasKeyReservation = record.getHasKeyReservation();
+        signals = record.hasSignals() ? record.getSignals() : null;
         record.getHistoryList().forEach(history::addEvent);
     }
 
@@ -166,6 +169,7 @@ public final class MutableTaskRecord {
     /** Drops the fields that a completed or cancelled task does not keep. */
     public void clearUnfinishedFields() {
         retiredQueueId = getOriginQueueId();
+        if (signals != null) signals = SignalRecords.dropPayloads(signals);
         queueId = 0;
         taskKey = NO_TEXT;
         orderingKey = NO_TEXT;
@@ -241,6 +245,7 @@ public final class MutableTaskRecord {
         for (int i = 0; i < extensionIds.size(); i++)
             output.writePresentFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));
         output.writeVarint(TaskRecord.STATE_CHANGE_ID_FIELD_NUMBER, stateChangeId);
+        if (signals != null) output.writeMessage(TaskRecord.SIGNALS_FIELD_NUMBER, signals);
         if (result != null) {
             output.writeLength(TaskRecord.RESULT_FIELD_NUMBER, result.size());
             output.writeRawBytes(result);

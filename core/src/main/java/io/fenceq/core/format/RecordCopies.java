@@ -7,10 +7,10 @@ import io.fenceq.protocol.wire.FieldWriter;
 
 /**
  * The copy of a task's record in its pointer, which saves a drain from reading task rows: their keys are random, and
- * their table holds every retained task key. Only a task without a history has a copy. See journal/backlogs.md.
+ * their table holds every retained task key. Only a task without a history or a signal has a copy. See journal/backlogs.md.
  *
- * <p>Invariant: a copy in an index equals the task's record. A successor's record does not change until it leaves the
- * successor index, and {@code TaskRow} writes a ready row again if its record changes.
+ * <p>Invariant: a copy in an index equals the task's record. Only a signal changes the record of a successor, and
+ * replaces its pointers. {@code TaskRow} writes an index row again if its record changes.
  */
 public final class RecordCopies {
     /** Bounds the memory of an index entry. */
@@ -38,7 +38,7 @@ public final class RecordCopies {
     }
 
     public static boolean isCopyable(MutableTaskRecord record) {
-        return record.history.isEmpty();
+        return record.history.isEmpty() && record.signals == null;
     }
 
     /** Returns the copy for a ready task or a successor, which is empty if the task gets none. */

@@ -269,6 +269,10 @@ public final class Gateway implements Role {
                         query.getOrderingKey(),
                         query.getTaskKey());
             }
+            case SEND_SIGNAL -> {
+                var signal = request.getSendSignal();
+                taskRequests.routeByKey(call, request, signal.getQueue(), signal.getOrderingKey(), signal.getTaskKey());
+            }
             case REPAIR_TASK -> {
                 var repair = request.getRepairTask();
                 taskRequests.routeByKey(call, request, repair.getQueue(), repair.getOrderingKey(), repair.getTaskKey());

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowValues;
+import io.fenceq.core.format.SignalRecords;
+import io.fenceq.core.proto.ReceivedSignal;
 import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
@@ -53,6 +55,8 @@ public final class TaskViews {
         output.writeVarint(LeasedTask.SKIPPED_ATTEMPT_COUNT_FIELD_NUMBER, record.skippedAttemptCount);
         if (record.getStep() > 1) output.writeVarint(LeasedTask.STEP_FIELD_NUMBER, record.getStep());
         output.writeVarint(LeasedTask.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, record.unconfirmedAttemptCount);
+        if (record.signals != null && !record.signals.getAwaitedName().isEmpty())
+            output.writeMessage(LeasedTask.SIGNAL_FIELD_NUMBER, SignalRecords.createHandOut(record.signals));
         output.writeBool(LeasedTask.UNCONFIRMED_FIELD_NUMBER, record.isUnconfirmed);
     }
 
@@ -98,6 +102,9 @@ public final class TaskViews {
             status.setRemainingMillis(Math.max(0, record.deadlineMillis - shard.tenure.getShardTimeMillis()));
         }
         if (task.isScheduled()) status.setScheduleAt(task.getWallDueMillis());
+        for (ReceivedSignal signal : SignalRecords.listReceived(record.signals)) status.addSignals(signal.getName());
+        if (record.signals != null && SignalRecords.isAwaiting(record.signals))
+            status.setAwaitedSignal(record.signals.getAwaitedName());
         if (record.result != null) status.setResultSize(record.result.size());
         if (record.getStep() > 1) status.setStep(record.getStep());
         if (record.originQueueId != 0)

@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.proto.TaskSignals;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.wire.FieldWriter;
 import java.util.List;
@@ -51,13 +52,16 @@ class MutableTaskRecordTest {
                 yield values.get(random.nextInt(values.size()));
             }
             default ->
-                field.getMessageType().equals(Continuation.getDescriptor())
-                        ? List.of(Continuation.newBuilder().setQueue(text).build())
-                        : List.of(
-                                TaskEvent.newBuilder().setDetail(text).build(),
-                                TaskEvent.newBuilder()
-                                        .setTime(random.nextLong())
-                                        .build());
+                field.getMessageType().equals(TaskSignals.getDescriptor())
+                        ? TaskSignals.newBuilder().setAwaitedName(text).build()
+                        : field.getMessageType().equals(Continuation.getDescriptor())
+                                ? List.of(
+                                        Continuation.newBuilder().setQueue(text).build())
+                                : List.of(
+                                        TaskEvent.newBuilder().setDetail(text).build(),
+                                        TaskEvent.newBuilder()
+                                                .setTime(random.nextLong())
+                                                .build());
         };
     }
 }

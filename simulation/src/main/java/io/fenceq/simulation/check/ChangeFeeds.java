@@ -25,8 +25,8 @@ import java.util.function.Consumer;
  */
 final class ChangeFeeds implements Invariant {
     private static final int MAX_HISTORY_EVENTS = 16;
-    private static final Set<TaskEvent.Type> FEED_ONLY_TYPES =
-            EnumSet.of(TaskEvent.Type.ENQUEUED, TaskEvent.Type.APPENDED);
+    private static final Set<TaskEvent.Type> FEED_ONLY_TYPES = EnumSet.of(
+            TaskEvent.Type.ENQUEUED, TaskEvent.Type.APPENDED, TaskEvent.Type.SIGNALED, TaskEvent.Type.SIGNAL_TIMED_OUT);
 
     private final CommittedState state;
     private final Map<Integer, Long> previousTimesByShard = new HashMap<>();
@@ -98,6 +98,15 @@ final class ChangeFeeds implements Invariant {
                     .setDetail(event.getDetail())
                     .build());
         }
+        long signalCount = events.stream()
+                .filter(event -> event.getType() == TaskEvent.Type.SIGNALED)
+                .count();
+        checkInvariant(
+                change.before().getSignals().getReceivedCount() + signalCount
+                        == change.after().getSignals().getReceivedCount(),
+                "%s has other signals than %s",
+                task,
+                events);
         checkInvariant(
                 taskId == change.after().getTaskId()
                         && !(change.isNew() && events.isEmpty())

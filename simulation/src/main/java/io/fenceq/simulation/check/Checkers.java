@@ -64,6 +64,7 @@ public final class Checkers {
                 new ChangesApplyOnce(state),
                 new KeyHistories(state),
                 new ChangeFeeds(state),
+                new TaskSignalRules(state),
                 new TaskResults(state, scheduler, () -> areClocksAccurate),
                 new SearchResults(state));
         store.setCommitListener(this::checkCommit);

@@ -357,6 +357,7 @@ public final class CommittedState {
                         .setPayload(requireNonNull(step).getPayload())
                         .putAllHeaders(step.getHeadersMap())
                         .build(),
+                step.getAwaitSignal(),
                 continuation.getAttempt()));
     }
 

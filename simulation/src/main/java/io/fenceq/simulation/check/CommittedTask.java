@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.protocol.v1.AwaitSignal;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ public final class CommittedTask {
     record KeyId(long groupId, String orderingKey) {}
 
     /** A step after the first. Its attempts are those above {@code previousAttempt}. */
-    record Step(QueueDescriptor queue, String taskKey, TaskBody body, int previousAttempt) {}
+    record Step(QueueDescriptor queue, String taskKey, TaskBody body, AwaitSignal awaitSignal, int previousAttempt) {}
 
     final List<Step> laterSteps = new ArrayList<>(0);
     final CommittedShard shard;

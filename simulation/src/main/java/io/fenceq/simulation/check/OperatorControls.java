@@ -113,8 +113,14 @@ final class OperatorControls implements Invariant {
                             || !partition.queue().getSettings().getPaused(),
                     "%s was leased from a paused queue",
                     task);
+            String awaitedName = before.getSignals().getAwaitedName();
+            boolean isSignaled = before.getAttempt() == before.getSkippedAttemptCount()
+                    && !TaskSignalRules.hasSignal(before, awaitedName)
+                    && TaskSignalRules.hasSignal(task.record, awaitedName);
             boolean isHeldBack = before.getState() == TaskState.BLOCKED
-                    || (before.getState() == TaskState.DELAYED && before.getDeadlineMillis() > task.shard.timeMillis);
+                    || (before.getState() == TaskState.DELAYED
+                            && !isSignaled
+                            && before.getDeadlineMillis() > task.shard.timeMillis);
             checkInvariant(
                     !isHeldBack || isRetriedAfter(task.record, before.getAttempt()),
                     "%s was leased while it was %s",

@@ -50,6 +50,9 @@ final class Operator {
         List<Consumer<Request.Builder>> optional = List.of(
                 this::getTask,
                 this::waitForTask,
+                this::sendSignal,
+                this::sendSignal,
+                this::sendSignal,
                 this::repeatEnqueue,
                 this::useTransientQueue,
                 this::useTransientQueue,
@@ -173,6 +176,21 @@ final class Operator {
         getTask(request);
         if (request.hasGetTask())
             request.getGetTaskBuilder().setWaitMillis(scheduler.drawElement(List.of(20, 500, 8_000)));
+    }
+
+    /** Half of the signals go to a step that awaits one, and the others to a task in any state. */
+    private void sendSignal(Request.Builder request) {
+        boolean prefersAwaiting = scheduler.getRandom().nextBoolean();
+        var named = drawRepair(
+                Request.newBuilder(),
+                task -> !prefersAwaiting || !task.getSignals().getAwaitedName().isEmpty());
+        if (named == null) return;
+        var signal = request.getSendSignalBuilder()
+                .setQueue(named.getQueue())
+                .setTaskKey(named.getTaskKey())
+                .setName(queueSet.drawSignalName())
+                .setPayload(ByteString.copyFromUtf8(scheduler.drawElement(List.of("", "settled", "settled"))));
+        if (named.hasOrderingKey()) signal.setOrderingKey(named.getOrderingKey());
     }
 
     private void getTaskPayload(Request.Builder request) {

@@ -157,6 +157,10 @@ final class QueueSet {
         return scheduler.drawElement(priorities);
     }
 
+    String drawSignalName() {
+        return "signal" + scheduler.getRandom().nextInt(2);
+    }
+
     String drawOrderingKey() {
         return "key" + scheduler.getRandom().nextInt(orderingKeyCount);
     }

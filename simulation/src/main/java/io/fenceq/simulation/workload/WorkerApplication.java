@@ -137,11 +137,19 @@ final class WorkerApplication {
         monitor.recordEnd(getNode(), task);
         if (failure == null) {
             String nextQueue = queueSet.drawNextQueue(task.queue());
-            if (nextQueue != null) task.continueWith(nextQueue, StepRequest.of("after " + task));
+            if (nextQueue != null) task.continueWith(nextQueue, drawStep(task));
             else if (scheduler.drawChance(0.3)) task.setResult(scheduler.drawElement(List.of("", "result of " + task)));
             result.complete(null);
         } else {
             result.completeExceptionally(failure);
         }
+    }
+
+    private StepRequest drawStep(Task task) {
+        StepRequest step = StepRequest.of("after " + task);
+        return scheduler.drawChance(0.7)
+                ? step
+                : step.withAwaitedSignal(
+                        queueSet.drawSignalName(), Duration.ofMillis(scheduler.drawElement(List.of(1, 50, 500))));
     }
 }

@@ -1,6 +1,7 @@
 package io.fenceq.verification.load;
 
 import static io.fenceq.verification.history.ViolationType.ACCEPTED_STALE_RECEIPT;
+import static io.fenceq.verification.history.ViolationType.CORRUPTED_TASK;
 import static io.fenceq.verification.history.ViolationType.DECREASED_ATTEMPT;
 import static io.fenceq.verification.history.ViolationType.DUPLICATED_TASK;
 import static io.fenceq.verification.history.ViolationType.EARLY_HAND_OUT;
@@ -20,6 +21,8 @@ import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.SendSignalRequest;
+import io.fenceq.protocol.v1.Signal;
 import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
@@ -27,7 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The {@link OperatorScenarios scenarios} of next steps, results and scheduled tasks. */
+/** The {@link OperatorScenarios scenarios} of next steps, signals, results and scheduled tasks. */
 final class FlowScenarios {
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -92,6 +95,56 @@ final class FlowScenarios {
                 ? awaited
                 : queue.call(query).getGetTask();
         checkEqual(WRONG_STATUS, "the result", "approved", status.getResult().toStringUtf8());
+    }
+
+    /** The first task gets its signal while it waits, the second before it has run, and the third times out. */
+    static void awaitSignals(ScenarioQueue queue) throws InterruptedException {
+        queue.createQueue(3);
+        List<String> taskKeys = List.of("a0", "a1", "a2");
+        queue.enqueueTasks(taskKeys);
+        queue.call(createSignal(queue, "a1"));
+        for (String taskKey : taskKeys) {
+            String stepKey = "fenceq:" + queue.name + "/step-2/" + queue.name + "/" + taskKey;
+            boolean timesOut = taskKey.equals("a2");
+            var continuation = CompleteTaskRequest.newBuilder();
+            continuation
+                    .getNextStepBuilder()
+                    .setQueue(queue.name)
+                    .setPayload(ByteString.copyFromUtf8(stepKey))
+                    .getAwaitSignalBuilder()
+                    .setName("settled")
+                    .setTimeoutMillis(timesOut ? 100 : DAY_MILLIS);
+            completeStep(queue, taskKey, continuation);
+            if (taskKey.equals("a0")) {
+                checkEqual(EARLY_HAND_OUT, "the hand-outs before the signal", List.of(), queue.leaseTasks(1));
+                queue.call(createSignal(queue, taskKey));
+            }
+            Signal.Builder expected = Signal.newBuilder().setName("settled");
+            if (timesOut) expected.setTimedOut(true);
+            else expected.setPayload(ByteString.copyFromUtf8(taskKey));
+            checkEqual(
+                    CORRUPTED_TASK,
+                    "the signal",
+                    expected.build(),
+                    completeStep(queue, stepKey, CompleteTaskRequest.newBuilder())
+                            .getSignal());
+        }
+        checkEqual(
+                DUPLICATED_TASK,
+                "duplicate of a repeated signal",
+                true,
+                queue.call(createSignal(queue, "a0")).getSendSignal().getDuplicate());
+        queue.checkRefused(WRONG_STATUS, createSignal(queue, "a2"), ErrorCode.TASK_STATE_CONFLICT);
+    }
+
+    private static Request.Builder createSignal(ScenarioQueue queue, String taskKey) {
+        return Request.newBuilder()
+                .setSendSignal(SendSignalRequest.newBuilder()
+                        .setQueue(queue.name)
+                        .setTaskKey(taskKey)
+                        .setOrderingKey("a")
+                        .setName("settled")
+                        .setPayload(ByteString.copyFromUtf8(taskKey)));
     }
 
     /** Leases the step until {@code completion} succeeds, and returns the attempt that it has ended. */

@@ -66,6 +66,7 @@ final class OperatorScenarios {
             OperatorScenarios::deduplicateTasks,
             FlowScenarios::continueTask,
             FlowScenarios::waitForResult,
+            FlowScenarios::awaitSignals,
             FlowScenarios::scheduleTasks,
             SchedulingScenarios::alternateFairnessKeys,
             SchedulingScenarios::inheritPriority,

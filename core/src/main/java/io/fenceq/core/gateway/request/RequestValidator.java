@@ -32,6 +32,7 @@ import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.HistoryRows;
 import io.fenceq.core.format.Priorities;
+import io.fenceq.core.format.SignalRecords;
 import io.fenceq.core.monitoring.ActivityHistory;
 import io.fenceq.core.ratelimit.LeaseLedger;
 import io.fenceq.protocol.Changes;
@@ -52,6 +53,7 @@ import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.RepairTasksRequest;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.SendSignalRequest;
 import io.fenceq.protocol.v1.SetRateLimitRequest;
 import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.protocol.v1.SuccessorAction;
@@ -235,6 +237,7 @@ public final class RequestValidator {
                 checkTaskKeys(query.getQueue(), query.getTaskKey(), query.hasOrderingKey(), query.getOrderingKey());
                 checkSize("reason", Utf8.encodedLength(query.getReason()), MAX_MESSAGE_BYTES);
             }
+            case SEND_SIGNAL -> checkSignal(request.getSendSignal());
             case LIST_BACKLOGS -> checkBacklogListing(request.getListBacklogs());
             case GET_PERMISSIONS -> {}
             case LIST_TASKS -> {
@@ -319,7 +322,24 @@ public final class RequestValidator {
         if (!step.hasPayload()) throw new InvalidRequestException("nextStep.payload is required");
         checkSize("nextStep.payload", step.getPayload().size(), MAX_PAYLOAD_BYTES);
         checkRange("nextStep.delayMillis", step.getDelayMillis(), 0, MAX_DELAY_MILLIS);
+        if (step.hasAwaitSignal()) {
+            checkName("nextStep.awaitSignal.name", step.getAwaitSignal().getName());
+            checkRange(
+                    "nextStep.awaitSignal.timeoutMillis",
+                    step.getAwaitSignal().getTimeoutMillis(),
+                    1,
+                    MAX_DELAY_MILLIS);
+            if (step.getDelayMillis() != 0)
+                throw new InvalidRequestException("nextStep.awaitSignal and nextStep.delayMillis exclude each other");
+        }
         checkHeaders(step.getHeadersMap());
+    }
+
+    private static void checkSignal(SendSignalRequest signal) {
+        checkTaskKeys(signal.getQueue(), signal.getTaskKey(), signal.hasOrderingKey(), signal.getOrderingKey());
+        checkName("name", signal.getName());
+        if (!signal.hasPayload()) throw new InvalidRequestException("payload is required");
+        checkSize("payload", signal.getPayload().size(), SignalRecords.MAX_PAYLOAD_BYTES);
     }
 
     private void checkCreation(CreateQueueRequest creation) {

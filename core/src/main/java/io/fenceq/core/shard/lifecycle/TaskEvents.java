@@ -39,6 +39,10 @@ final class TaskEvents {
         feeds.recordTaskEvent(task, partition, type, ByteString.EMPTY, "");
     }
 
+    void publishEvent(TaskRow task, TaskEvent.Type type, String detail) {
+        feeds.recordTaskEvent(task, partitions.getPartition(task), type, ByteString.EMPTY, detail);
+    }
+
     void addEvent(TaskRow task, TaskEvent.Type type, String detail) {
         addEvent(task, createEvent(type, detail));
     }

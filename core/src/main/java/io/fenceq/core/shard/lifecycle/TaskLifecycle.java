@@ -8,15 +8,19 @@ import io.fenceq.core.call.NewTask;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.MutableTaskRecord;
+import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.SignalRecords;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.ReceivedSignal;
 import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.proto.TaskRecord.Outcome;
+import io.fenceq.core.proto.TaskSignals;
 import io.fenceq.core.shard.deadline.DeadlineHandler;
 import io.fenceq.core.shard.deadline.TaskDeadlines;
 import io.fenceq.core.shard.feed.Feeds;
@@ -128,6 +132,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         long leaseMillis = pull.getLeaseMillis() > 0
                 ? pull.getLeaseMillis()
                 : getSettings(task).getLeaseMillis();
+        if (task.record.signals != null) endSignalWait(task, task.record.signals);
         dataLoss.skipLostAttempts(task.record);
         task.record.attempt++;
         task.attemptStartNanos = storage.context.getNanos();
@@ -146,6 +151,30 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.record.extensionIds = List.of();
         extendLease(task, leaseMillis);
         storage.context.metrics.increment(Counter.LEASED_TASKS);
+    }
+
+    /** A signal that follows the timeout still counts until the first attempt, whose outcome all later ones share. */
+    private void endSignalWait(TaskRow task, TaskSignals signals) {
+        if (!SignalRecords.isAwaiting(signals)) return;
+        task.record.signals = signals.toBuilder().setIsTimedOut(true).build();
+        events.publishEvent(task, TaskEvent.Type.SIGNAL_TIMED_OUT, signals.getAwaitedName());
+    }
+
+    /** The task is unfinished or dead-lettered, and has no signal of that name. */
+    public void addSignal(Operation operation, TaskRow task, ReceivedSignal signal) {
+        if (!requireKey(operation, task)) return;
+        boolean wasAwaiting = SignalRecords.isAwaiting(task.record.signals);
+        boolean wasCopyable = RecordCopies.isCopyable(task.record);
+        task.markChanged();
+        task.record.signals = SignalRecords.addReceived(task.record.signals, signal);
+        events.publishEvent(task, TaskEvent.Type.SIGNALED, signal.getName());
+        if (task.record.isSuccessor) {
+            requireNonNull(findKey(task)).replaceSuccessorPointer(task);
+        } else if (task.getState() == TaskState.READY) {
+            if (wasCopyable) partitions.getPartition(task).readyTasks.replacePointers(task);
+        } else if (wasAwaiting && !SignalRecords.isAwaiting(task.record.signals) && !task.hasLostStep()) {
+            makeRunnable(task, toRetryDeadline(task, 0));
+        }
     }
 
     /** Raises the deadline of an open attempt, and restores its lease if that has expired. */
@@ -236,7 +265,12 @@ public final class TaskLifecycle implements DeadlineHandler {
                 .toByteArray();
         record.bodyBytes = task.body.length;
         detachBody(task);
-        makeRunnable(task, toRetryDeadline(task, step.getDelayMillis()));
+        record.signals =
+                SignalRecords.beginStep(record.signals, step.getAwaitSignal().getName());
+        long delayMillis = SignalRecords.isAwaiting(record.signals)
+                ? step.getAwaitSignal().getTimeoutMillis()
+                : step.getDelayMillis();
+        makeRunnable(task, toRetryDeadline(task, delayMillis));
         storage.tenure.recordCompletion();
         storage.context.metrics.increment(Counter.CONTINUED_STEPS);
     }
@@ -443,7 +477,7 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     private void appendExistingTask(TaskRow task, long dueMillis) {
         appendTask(task, dueMillis);
-        events.publishEvent(task, partitions.getPartition(task), TaskEvent.Type.APPENDED);
+        events.publishEvent(task, TaskEvent.Type.APPENDED, "");
     }
 
     /** Gives the task the next ID, and puts it last in the order of its key. The caller has called {@link #requireAppend}. */

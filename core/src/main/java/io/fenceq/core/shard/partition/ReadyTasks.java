@@ -179,6 +179,13 @@ public final class ReadyTasks {
         notifyListener();
     }
 
+    /** Call when the record of a ready task has changed. The task keeps its positions. */
+    public void replacePointers(TaskRow task) {
+        allTasks.getEntries().remove(task.getIndexPosition());
+        if (task.record.getRank() != 0) getRankedIndex(task).getEntries().remove(task.getRankedPointer());
+        returnTask(task);
+    }
+
     public void removeTask(TaskRow task) {
         cachedFirstReadyNanos = UNKNOWN_READY_TIME;
         allTasks.removeTask(task.getIndexPosition());

@@ -40,6 +40,7 @@ public final class RequestOperations {
             case LIST_KEY_HISTORY -> new ListKeyHistoryOperation(shard, call);
             case GET_TASK -> new GetTaskOperation(shard, call);
             case GET_TASK_PAYLOAD -> new GetPayloadOperation(shard, call);
+            case SEND_SIGNAL -> new SignalOperation(shard, call);
             case REPAIR_TASK -> new RepairOperation(shard, call);
             case GET_ORDERING_KEY, UPDATE_ORDERING_KEY -> new OrderingKeyOperation(shard, call);
             case SET_RATE_LIMIT, GET_RATE_LIMIT, DELETE_RATE_LIMIT, LIST_RATE_LIMITS ->

@@ -140,6 +140,14 @@ public final class KeyRow extends DigestRow {
         storedSuccessorLimit = Math.max(1, storedSuccessorLimit - 1);
     }
 
+    /** Call when the record of a successor has changed. */
+    public void replaceSuccessorPointer(TaskRow task) {
+        getSuccessors().remove(task.getIndexPosition());
+        getSuccessors().add(task.getPointerWithCopy());
+        successorVersion++;
+        markChanged();
+    }
+
     private void countSuccessor(TaskRow task, boolean isSuccessor) {
         task.record.isSuccessor = isSuccessor;
         successorCount += isSuccessor ? 1 : -1;

@@ -268,12 +268,13 @@ public final class TaskRow extends DigestRow {
         return record.bodyBytes > CombinedTasks.MAX_BODY_BYTES ? 0 : record.bodyBytes >> 10;
     }
 
-    /** Returns the heap size of the keys, history and steps, rounded down. It is 0 for a typical task, and at most 100. */
+    /** Returns the heap size of the keys, history, steps and signals, rounded down. It is 0 for a typical task, and at most 120. */
     public int getRecordKibibytes() {
         int charCount = record.taskKey.length
                 + record.orderingKey.length
                 + record.fairnessKey.length
                 + record.history.countCharacters();
+        if (record.signals != null) charCount += record.signals.getSerializedSize() / Character.BYTES;
         int eventCount = record.history.size();
         int continuationCount = record.continuations.size();
         for (int index = 0; index < continuationCount; index++)
@@ -410,10 +411,11 @@ public final class TaskRow extends DigestRow {
                     createPointer(record.getRank(), RecordCopies.createCopy(record, encoder)));
         }
         storedRankKey = rankKey;
+        boolean hasOutdatedCopy = isStoredRecordCopyable && record.signals != null;
         isStoredRecordCopyable = RecordCopies.isCopyable(record);
 
         byte[] successorKey = getSuccessorKey();
-        if (moveRow(mutations, storedSuccessorKey, successorKey))
+        if (moveRow(mutations, storedSuccessorKey, successorKey) || (hasOutdatedCopy && successorKey != null))
             putEntry(mutations, requireNonNull(successorKey), getPointerWithCopy());
         storedSuccessorKey = successorKey;
 
@@ -446,6 +448,7 @@ public final class TaskRow extends DigestRow {
         int byteCount = 2 * (record.taskKey.length + record.orderingKey.length + record.fairnessKey.length)
                 + record.history.countEncodedBytes();
         if (record.result != null) byteCount += record.result.size();
+        if (record.signals != null) byteCount += record.signals.getSerializedSize();
         for (int index = 0; index < record.continuations.size(); index++)
             byteCount += CodedOutputStream.computeMessageSize(
                     TaskRecord.CONTINUATIONS_FIELD_NUMBER, record.continuations.get(index));

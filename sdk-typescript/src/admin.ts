@@ -1,8 +1,15 @@
 import { randomUUID } from "node:crypto";
-import type { FenceqClient } from "./client.js";
 import { convertArguments, FenceqError } from "./errors.js";
 import { createProblem, type KeyHistoryEntry } from "./protocol.js";
-import type { DeepPartial, OrderingKey, Queue, QueueSettings, RepairAction, RepairResult } from "./protocol.js";
+import type {
+  OperationCaller,
+  DeepPartial,
+  OrderingKey,
+  Queue,
+  QueueSettings,
+  RepairAction,
+  RepairResult,
+} from "./protocol.js";
 import type { RateLimit, RepairTasksRequest, SuccessorAction, TaskPayload, TaskState, TaskStatus } from "./protocol.js";
 import type { Group, ListEventsResponse, RepairTaskRequest, UpdateGroupRequest } from "./protocol.js";
 import { toEpochMillis } from "./task-request.js";
@@ -12,9 +19,9 @@ import { toEpochMillis } from "./task-request.js";
  * A listing reads its pages as it is iterated.
  */
 export class FenceqAdmin {
-  readonly #client: Pick<FenceqClient, "call">;
+  readonly #client: OperationCaller;
 
-  constructor(client: Pick<FenceqClient, "call">) {
+  constructor(client: OperationCaller) {
     this.#client = client;
   }
 

@@ -1,12 +1,14 @@
 import type { Exchange } from "./broker-stream.js";
 import { scheduleHandler } from "./handler-scheduler.js";
+import type { LeaseTable } from "./lease-table.js";
+import type { WorkerSettings } from "./options.js";
 import { COMPLETION, convertHandlerError, createFailure, createRelease, MAX_ERROR_LENGTH } from "./outcome.js";
 import type { Outcome } from "./outcome.js";
 import type { ExtendLeaseResponse, LeasedTask, Problem, Request, Response } from "./protocol.js";
+import type { RetryPolicy } from "./retry-policy.js";
 import { Task, type TaskHandler } from "./task.js";
 import { copyAwaitSignal, copyContent, copyPayload, type StepRequest } from "./task-request.js";
 import { getTimeMillis, schedule } from "./time.js";
-import type { WorkerSession } from "./worker-session.js";
 import type { WorkerStream } from "./worker-stream.js";
 
 /**
@@ -22,6 +24,20 @@ const MAX_RECALL_WAIT_MILLIS = 5_000;
 /** After this many tries that may have extended the lease without starting the handler, the task is released. */
 const MAX_CONFIRMATIONS = 3;
 const REQUEST_OVERHEAD_BYTES = 64 + 3 * MAX_ERROR_LENGTH;
+
+/** The worker that holds an attempt. */
+export interface AttemptSession {
+  readonly settings: WorkerSettings;
+  readonly retryPolicy: RetryPolicy;
+  readonly leaseTable: LeaseTable;
+  readonly isStopping: boolean;
+  readonly warn: (message: string) => void;
+  hasIdleSlot(): boolean;
+  scheduleTimer(timeMillis: number): void;
+  startHandlers(): void;
+  recordTransition(attempt: Attempt, oldState: AttemptState): void;
+  addReportingCount(stream: WorkerStream, delta: number): void;
+}
 
 /** One attempt that a worker holds, from its hand-out until the broker has confirmed or rejected its outcome. */
 export class Attempt {
@@ -51,7 +67,7 @@ export class Attempt {
   private tableOffset?: number;
 
   constructor(
-    private readonly session: WorkerSession,
+    private readonly session: AttemptSession,
     readonly stream: WorkerStream,
     /** The key in the session's map of attempts. */
     readonly key: string,

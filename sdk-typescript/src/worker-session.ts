@@ -1,4 +1,4 @@
-import { Attempt, type AttemptState } from "./attempt.js";
+import { Attempt, type AttemptSession, type AttemptState } from "./attempt.js";
 import { FenceqError } from "./errors.js";
 import type { LinkOpener } from "./grpc-link.js";
 import { LeaseTable } from "./lease-table.js";
@@ -7,7 +7,7 @@ import type { LeasedTask, LeaseNotice, Problem } from "./protocol.js";
 import { RetryPolicy } from "./retry-policy.js";
 import type { TaskHandler } from "./task.js";
 import { getTimeMillis, schedule } from "./time.js";
-import type { WorkerStream } from "./worker-stream.js";
+import type { StreamSession, WorkerStream } from "./worker-stream.js";
 import { WorkerStreams } from "./worker-streams.js";
 
 /** The worker takes no new task while it holds this many attempts more than twice its slots. */
@@ -24,7 +24,7 @@ function holdsTask(state: AttemptState): boolean {
 }
 
 /** The logic behind a Worker: its attempts and slots. A handler must not call it directly. */
-export class WorkerSession {
+export class WorkerSession implements AttemptSession, StreamSession {
   readonly retryPolicy = new RetryPolicy();
   readonly leaseTable: LeaseTable;
   readonly warn: (message: string) => void;
@@ -47,7 +47,7 @@ export class WorkerSession {
     queues: string[],
     readonly settings: WorkerSettings,
     private readonly handler: TaskHandler,
-    readonly listener: SessionListener,
+    private readonly listener: SessionListener,
   ) {
     // Claimed attempts can use up the capacity while a full set of credits is still unused.
     this.leaseTable = LeaseTable.create(this.countAttemptCapacity() + settings.concurrency);
@@ -135,6 +135,10 @@ export class WorkerSession {
     this.timerMillis = timeMillis;
     clearTimeout(this.timer);
     this.timer = schedule(Math.max(0, timeMillis - getTimeMillis()), () => this.runTimer());
+  }
+
+  recordConnection(): void {
+    this.listener.onConnected();
   }
 
   handleRefusal(problem: Problem): void {

@@ -1,15 +1,41 @@
 import { randomBytes } from "node:crypto";
 import { BrokerConnection, type StreamObserver } from "./broker-connection.js";
-import type { BrokerIdentity, ClientFrame, Problem, ServerFrame, Subscription } from "./protocol.js";
+import type { LinkOpener } from "./grpc-link.js";
+import type { ClientSettings, WorkerSettings } from "./options.js";
+import type { BrokerIdentity, ClientFrame, LeasedTask, LeaseNotice, Problem } from "./protocol.js";
+import type { ServerFrame, Subscription, WorkerHint } from "./protocol.js";
 import { getTimeMillis } from "./time.js";
-import type { WorkerSession } from "./worker-session.js";
-import type { WorkerStreams } from "./worker-streams.js";
 
 const HEARTBEAT_MILLIS = 1_000;
 /** A lost stream keeps its slots this long, and the notices of lost hand-outs get this long on the next stream. */
 const RECOVERY_MILLIS = 1_000;
 /** A silent broker may be cut off and hold its shards for 3 s. Only their next owner can send the notices. */
 const TAKEOVER_MILLIS = 6_000;
+
+/** The worker that takes a stream's tasks. */
+export interface StreamSession {
+  readonly settings: WorkerSettings;
+  recordConnection(): void;
+  handleRefusal(problem: Problem): void;
+  acceptPush(stream: WorkerStream, task: LeasedTask): void;
+  acceptNotice(stream: WorkerStream, notice: LeaseNotice): void;
+  startHandlers(): void;
+  countFreeSlots(): number;
+  hasUnclaimedAttempts(): boolean;
+  terminate(): void;
+}
+
+/** All streams of a worker. */
+export interface StreamGroup {
+  readonly clientSettings: ClientSettings;
+  readonly openLink: LinkOpener;
+  readonly queues: string[];
+  unusedCredits: number;
+  followHint(hint: WorkerHint): void;
+  distributeSlots(): void;
+  addEndedSessions(stream: WorkerStream, frame: ClientFrame, reportedCount: number): number;
+  removeIfFinished(stream: WorkerStream): void;
+}
 
 /**
  * One subscription of a worker, with a share of its slots and a session ID of its own, which it resumes on each new
@@ -45,8 +71,8 @@ export class WorkerStream implements StreamObserver {
   private noticeDeadlineMillis = -Infinity;
 
   constructor(
-    private readonly session: WorkerSession,
-    private readonly streams: WorkerStreams,
+    private readonly session: StreamSession,
+    private readonly streams: StreamGroup,
   ) {
     this.connection = new BrokerConnection(streams.clientSettings, streams.openLink, this);
   }
@@ -85,7 +111,7 @@ export class WorkerStream implements StreamObserver {
   onStreamReady(): void {
     this.hasConnected = true;
     this.streams.distributeSlots();
-    this.session.listener.onConnected();
+    this.session.recordConnection();
   }
 
   onStreamSilent(): void {

@@ -1,15 +1,14 @@
 import type { LinkOpener } from "./grpc-link.js";
 import type { ClientSettings } from "./options.js";
 import type { ClientFrame, WorkerHint } from "./protocol.js";
-import type { WorkerSession } from "./worker-session.js";
-import { WorkerStream } from "./worker-stream.js";
+import { WorkerStream, type StreamGroup, type StreamSession } from "./worker-stream.js";
 
 /** A hint names at most 32 brokers. The rest is for stopping streams whose handlers still run. */
 const MAX_STREAMS = 64;
 const MAX_ENDED_SESSIONS = 32;
 
 /** A worker's subscriptions: one at each hinted broker, or a single one. They share its slots equally. */
-export class WorkerStreams {
+export class WorkerStreams implements StreamGroup {
   /** The sum over all streams. */
   unusedCredits = 0;
   private readonly streams = new Set<WorkerStream>();
@@ -17,7 +16,7 @@ export class WorkerStreams {
   private endedSessionCount = 0;
 
   constructor(
-    private readonly session: WorkerSession,
+    private readonly session: StreamSession,
     readonly clientSettings: ClientSettings,
     readonly openLink: LinkOpener,
     readonly queues: string[],

@@ -3,7 +3,7 @@ package io.fenceq.core.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.fenceq.core.format.MutableTaskRecord;
+import io.fenceq.core.format.BigEndian;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -55,7 +55,7 @@ public final class NewTask {
     }
 
     public long getFullCallId() {
-        return MutableTaskRecord.joinCallId(callIdPrefix, callId);
+        return BigEndian.joinHalves(callIdPrefix, callId);
     }
 
     /** The owner calls it once, on the task's arrival. */

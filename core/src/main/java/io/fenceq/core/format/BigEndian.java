@@ -26,4 +26,8 @@ public final class BigEndian {
     public static void putInt(byte[] bytes, int offset, int value) {
         INT.set(bytes, offset, value);
     }
+
+    public static long joinHalves(int high, int low) {
+        return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
+    }
 }

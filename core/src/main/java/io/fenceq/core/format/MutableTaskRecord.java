@@ -148,12 +148,8 @@ public final class MutableTaskRecord {
         return firstTaskId == 0 ? taskId : firstTaskId;
     }
 
-    public static long joinCallId(int prefix, int callId) {
-        return (long) prefix << Integer.SIZE | Integer.toUnsignedLong(callId);
-    }
-
     public long getFullEnqueueCallId() {
-        return joinCallId(enqueueCallIdPrefix, enqueueCallId);
+        return BigEndian.joinHalves(enqueueCallIdPrefix, enqueueCallId);
     }
 
     /** Returns the ID that was allocated when the task, or its current step, entered its queue. */

@@ -19,8 +19,8 @@ const (
 
 type failedTask struct {
 	taskIdentity
-	contentDigest *uint64
-	callTime      time.Time
+	contentDigest         *uint64
+	callTime, failureTime time.Time
 	// causeQueue is that of the task whose failure made this one fail. Resuming it removes this task too.
 	causeQueue string
 }
@@ -74,12 +74,13 @@ func (s *suspensions) checkCall(key string, tasks []encodedTask, deadline time.T
 		}
 		task, failed, isOvertaking := s.findOvertakingTask(key, tasks, maps.Clone(confirmedTasks))
 		// A late try or another client may have committed the failed task. A duplicate overtakes nothing.
-		switch {
+		// The calls that were waiting when it failed can be many, and are rejected without lookups.
+		switch mayLookUp := !task.callTime.Before(failed.failureTime); {
 		case !isOvertaking:
 			return nil
-		case s.isCommitted(key, failed.taskIdentity, failed.contentDigest, deadline):
+		case mayLookUp && s.isCommitted(key, failed.taskIdentity, failed.contentDigest, deadline):
 			s.removeTask(key, failed.taskIdentity)
-		case s.isCommitted(key, task.taskIdentity, task.contentDigest, deadline):
+		case mayLookUp && s.isCommitted(key, task.taskIdentity, task.contentDigest, deadline):
 			s.removeTask(key, task.taskIdentity)
 			confirmedTasks[task.taskIdentity] = true
 		case s.keys[key].findTask(failed.taskIdentity) >= 0: // Otherwise the key was resumed meanwhile.
@@ -162,9 +163,10 @@ func (s *suspensions) addTasks(key string, tasks []encodedTask, causeQueue strin
 	suspended := s.keys[key]
 	for _, task := range tasks {
 		if index := suspended.findTask(task.taskIdentity); index >= 0 {
-			suspended.failedTasks[index].contentDigest = task.contentDigest
+			failed := &suspended.failedTasks[index]
+			failed.contentDigest, failed.failureTime = task.contentDigest, time.Now()
 		} else if len(suspended.failedTasks) < maxFailedTasksPerKey {
-			suspended.failedTasks = append(suspended.failedTasks, failedTask{task.taskIdentity, task.contentDigest, task.callTime, causeQueue})
+			suspended.failedTasks = append(suspended.failedTasks, failedTask{task.taskIdentity, task.contentDigest, task.callTime, time.Now(), causeQueue})
 		} else if !slices.Contains(suspended.queuesToResume, causeQueue) {
 			suspended.queuesToResume = append(suspended.queuesToResume, causeQueue)
 		}

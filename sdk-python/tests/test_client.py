@@ -162,7 +162,7 @@ def test_closed_or_forked_client_refuses_calls(client: Client, monkeypatch: pyte
         child.setattr(os, "getpid", lambda: 0)
         with pytest.raises(RuntimeError, match="fork"):
             client.enqueue_task("q", TaskRequest("charge", ""))
-    pending = client.submit_task("q", TaskRequest("charge", ""))
+    pending = client.submit_task("q", TaskRequest("charge", bytes(1 << 20)))
     client.close()
     assert pending.result(0).task_id == 1
     with pytest.raises(RuntimeError, match="closed"):

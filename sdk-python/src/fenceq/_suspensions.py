@@ -22,6 +22,7 @@ class _FailedTask:
     task_key: str
     content_digest: int | None
     call_time: float
+    failure_time: float
     cause_queue: str
     """The queue of the task whose failure made this one fail. Resuming that queue removes this one too."""
 
@@ -68,9 +69,11 @@ class Suspensions:
             else:
                 return None
             # A late try or another client may have committed the failed task. A duplicate overtakes nothing.
-            if await self._is_committed(key, failed, deadline):
+            # The calls that were waiting when it failed can be many, and are rejected without lookups.
+            may_look_up = task.call_time >= failed.failure_time
+            if may_look_up and await self._is_committed(key, failed, deadline):
                 self._remove_task(key, failed)
-            elif await self._is_committed(key, task, deadline):
+            elif may_look_up and await self._is_committed(key, task, deadline):
                 self._remove_task(key, unconfirmed.pop(task.task_key))
             elif (failed.queue, failed.task_key) in suspended.failed_tasks:  # Otherwise the key was resumed meanwhile.
                 subject = f"the enqueue of task_key {failed.task_key!r} to queue {failed.queue!r}"
@@ -94,11 +97,13 @@ class Suspensions:
                 return
             suspended = self._keys.setdefault(key, _SuspendedKey())
             if failed := suspended.failed_tasks.get((task.queue, task.task_key)):
-                failed.content_digest = task.content_digest
+                failed.content_digest, failed.failure_time = task.content_digest, monotonic()
             elif len(suspended.failed_tasks) == _MAX_FAILED_TASKS_PER_KEY:
                 suspended.queues_to_resume.add(cause_queue)
             else:
-                failed = _FailedTask(task.queue, task.task_key, task.content_digest, task.call_time, cause_queue)
+                failed = _FailedTask(
+                    task.queue, task.task_key, task.content_digest, task.call_time, monotonic(), cause_queue
+                )
                 suspended.failed_tasks[task.queue, task.task_key] = failed
                 self._failed_task_count += 1
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import json
 import logging
 import random
@@ -24,6 +25,8 @@ JsonObject = dict[str, Any]
 logger = logging.getLogger("fenceq")
 
 _MAX_BODY_BYTES = 8 << 20
+# Beyond this, aiohttp warns about a body that is not a stream.
+_MAX_UNSTREAMED_BYTES = 1 << 20
 # A broker works on a request for 5 s, beyond its wait and its transfer.
 _RESPONSE_TIMEOUT_SECONDS = 7.0
 _MIN_LINK_BYTES_PER_SECOND = 32 << 10
@@ -100,6 +103,7 @@ class Transport:
         if body_bytes > _MAX_BODY_BYTES:
             raise FenceqError("PAYLOAD_TOO_LARGE", f"the request has {body_bytes} bytes, of at most {_MAX_BODY_BYTES}")
         session = self._get_session()
+        data = io.BytesIO(body) if body and body_bytes > _MAX_UNSTREAMED_BYTES else body
         timeout = asyncio.timeout(_RESPONSE_TIMEOUT_SECONDS + wait_seconds + body_bytes / _MIN_LINK_BYTES_PER_SECOND)
         try:
             async with timeout:
@@ -108,7 +112,7 @@ class Transport:
                 headers = self._get_headers()
                 if call_age_seconds >= _MIN_SENT_CALL_AGE_SECONDS:
                     headers = {**headers, "Fenceq-Call-Age-Millis": str(int(call_age_seconds * 1000))}
-                async with session.request(method, url, data=body, headers=headers, allow_redirects=False) as response:
+                async with session.request(method, url, data=data, headers=headers, allow_redirects=False) as response:
                     broker.record_response()
                     if not response.content.is_eof() and not timeout.expired():
                         timeout.reschedule(asyncio.get_running_loop().time() + _BODY_TIMEOUT_SECONDS)
@@ -117,7 +121,7 @@ class Transport:
             failure = error
         except aiohttp.ClientConnectorError as error:
             failure = FenceqError("UNAVAILABLE", f"cannot connect to {broker.url}: {error.os_error}")
-        except (aiohttp.ClientError, OSError) as error:
+        except Exception as error:
             # Some of these errors hold the request's headers, so only the type is kept.
             failure = FenceqError("OUTCOME_UNKNOWN", f"{broker.url} did not answer: {type(error).__name__}")
         finally:

@@ -176,6 +176,15 @@ class HttpBadInputTest {
         assertProblem(404, "INVALID_ARGUMENT", broker.send("GET", target, ""));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"-1", "1.5", "99999999999999999999"})
+    void refusesInvalidCallAge(String ageMillis) throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(broker.getUri(TASKS))
+                .header("Fenceq-Call-Age-Millis", ageMillis)
+                .POST(HttpRequest.BodyPublishers.ofString("{\"taskKey\": \"a\", \"payload\": \"\"}"));
+        assertProblem(400, "INVALID_ARGUMENT", broker.send(request));
+    }
+
     @Test
     void refusesRequestFromPageOfAnotherOrigin() throws Exception {
         HttpRequest.Builder request = HttpRequest.newBuilder(broker.getUri("/v1/queues/q"));

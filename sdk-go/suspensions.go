@@ -19,8 +19,10 @@ const (
 
 type failedTask struct {
 	taskIdentity
-	contentDigest         *uint64
-	callTime, failureTime time.Time
+	contentDigest *uint64
+	callTime      time.Time
+	// checkedTime is when it last failed, or was found missing for a rejection. Earlier calls, which can be many, need no lookups.
+	checkedTime time.Time
 	// causeQueue is that of the task whose failure made this one fail. Resuming it removes this task too.
 	causeQueue string
 }
@@ -74,8 +76,7 @@ func (s *suspensions) checkCall(key string, tasks []encodedTask, deadline time.T
 		}
 		task, failed, isOvertaking := s.findOvertakingTask(key, tasks, maps.Clone(confirmedTasks))
 		// A late try or another client may have committed the failed task. A duplicate overtakes nothing.
-		// The calls that were waiting when it failed can be many, and are rejected without lookups.
-		switch mayLookUp := !task.callTime.Before(failed.failureTime); {
+		switch mayLookUp, lookupTime := !task.callTime.Before(failed.checkedTime), time.Now(); {
 		case !isOvertaking:
 			return nil
 		case mayLookUp && s.isCommitted(key, failed.taskIdentity, failed.contentDigest, deadline):
@@ -84,6 +85,9 @@ func (s *suspensions) checkCall(key string, tasks []encodedTask, deadline time.T
 			s.removeTask(key, task.taskIdentity)
 			confirmedTasks[task.taskIdentity] = true
 		case s.keys[key].findTask(failed.taskIdentity) >= 0: // Otherwise the key was resumed meanwhile.
+			if suspended := s.keys[key]; mayLookUp {
+				suspended.failedTasks[suspended.findTask(failed.taskIdentity)].checkedTime = lookupTime
+			}
 			subject := fmt.Sprintf("the enqueue of the task key %q to the queue %q", failed.taskKey, failed.queue)
 			return reject(failed.causeQueue, subject+" failed; repeat it or resume the key")
 		}
@@ -164,7 +168,7 @@ func (s *suspensions) addTasks(key string, tasks []encodedTask, causeQueue strin
 	for _, task := range tasks {
 		if index := suspended.findTask(task.taskIdentity); index >= 0 {
 			failed := &suspended.failedTasks[index]
-			failed.contentDigest, failed.failureTime = task.contentDigest, time.Now()
+			failed.contentDigest, failed.checkedTime = task.contentDigest, time.Now()
 		} else if len(suspended.failedTasks) < maxFailedTasksPerKey {
 			suspended.failedTasks = append(suspended.failedTasks, failedTask{task.taskIdentity, task.contentDigest, task.callTime, time.Now(), causeQueue})
 		} else if !slices.Contains(suspended.queuesToResume, causeQueue) {

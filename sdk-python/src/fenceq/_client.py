@@ -24,9 +24,9 @@ class _LoopThread:
         self._process_id = os.getpid()
         self._loop = asyncio.new_event_loop()
         self._stopping = asyncio.Event()
-        # Reentrant, because a signal handler can stop a worker while its thread is in submit_call.
-        self._lock = threading.RLock()
+        self._lock = threading.Lock()
         self._is_stopped = False
+        self._submissions: list[Callable[[], None]] = []
         self._thread = threading.Thread(target=self._run_loop, name="fenceq-client", daemon=True)
         self._thread.start()
 
@@ -50,7 +50,9 @@ class _LoopThread:
         with self._lock:
             if self._is_stopped:
                 raise RuntimeError("the client is closed")
-            self._loop.call_soon_threadsafe(start_on_loop)
+            self._submissions.append(start_on_loop)
+            if len(self._submissions) == 1:  # A wake-up of the loop costs a system call and a switch of threads.
+                self._loop.call_soon_threadsafe(self._start_submissions)
         return future
 
     def run_call(self, start: Callable[[], Awaitable[_Result]]) -> _Result:
@@ -78,6 +80,12 @@ class _LoopThread:
             self._is_stopped = True
         self.post_function(self._stopping.set)
         self._thread.join()
+
+    def _start_submissions(self) -> None:
+        with self._lock:
+            submissions, self._submissions = self._submissions, []
+        for start in submissions:
+            start()
 
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:

@@ -75,10 +75,12 @@ def encode_task(queue: str, request: TaskRequest) -> EncodedTask:
             "fairnessKey": request.fairness_key,
             "runAt": _convert_to_epoch_millis("run_at", request.run_at),
             "scheduleAt": _convert_to_epoch_millis("schedule_at", request.schedule_at),
-            **encode_content(payload, request.headers, request.delay, request.trace_context),
+            **encode_content(request.headers, request.delay, request.trace_context),
         }
         digest = hashlib.sha256(len(payload).to_bytes(8) + payload + (identity[2] or "").encode()).digest()
-        return EncodedTask(*identity, encode_json(fields), int.from_bytes(digest[:8]))
+        # The JSON encoder would scan the payload for characters to escape.
+        encoded = b'{"payloadBase64":"%b",%b' % (b64encode(payload), encode_json(fields)[1:])
+        return EncodedTask(*identity, encoded, int.from_bytes(digest[:8]))
     except (AttributeError, TypeError, ValueError) as error:
         # The text of a UnicodeError quotes the payload.
         detail = "a string of the task is not valid Unicode" if isinstance(error, UnicodeError) else str(error)
@@ -94,11 +96,10 @@ def encode_payload(payload: bytes | str) -> bytes:
 
 
 def encode_content(
-    payload: bytes, headers: Mapping[str, str] | None, delay: timedelta | None, trace_context: Mapping[str, str] | None
+    headers: Mapping[str, str] | None, delay: timedelta | None, trace_context: Mapping[str, str] | None
 ) -> JsonObject:
-    """Returns the fields that a task and a next step have in common."""
+    """Returns the fields that a task and a next step have in common, except the payload."""
     return {
-        "payloadBase64": b64encode(payload).decode(),
         "headers": {**(headers or {}), **filter_trace_context(trace_context or {})} or None,
         "delayMillis": convert_to_millis(delay),
     }

@@ -22,7 +22,8 @@ class _FailedTask:
     task_key: str
     content_digest: int | None
     call_time: float
-    failure_time: float
+    checked_time: float
+    """When it last failed, or was found missing for a rejection. Earlier calls, which can be many, need no lookups."""
     cause_queue: str
     """The queue of the task whose failure made this one fail. Resuming that queue removes this one too."""
 
@@ -69,13 +70,14 @@ class Suspensions:
             else:
                 return None
             # A late try or another client may have committed the failed task. A duplicate overtakes nothing.
-            # The calls that were waiting when it failed can be many, and are rejected without lookups.
-            may_look_up = task.call_time >= failed.failure_time
+            may_look_up, lookup_time = task.call_time >= failed.checked_time, monotonic()
             if may_look_up and await self._is_committed(key, failed, deadline):
                 self._remove_task(key, failed)
             elif may_look_up and await self._is_committed(key, task, deadline):
                 self._remove_task(key, unconfirmed.pop(task.task_key))
             elif (failed.queue, failed.task_key) in suspended.failed_tasks:  # Otherwise the key was resumed meanwhile.
+                if may_look_up:
+                    failed.checked_time = lookup_time
                 subject = f"the enqueue of task_key {failed.task_key!r} to queue {failed.queue!r}"
                 return self._reject(key, tasks, failed.cause_queue, f"{subject} failed; repeat it or resume the key")
 
@@ -97,7 +99,7 @@ class Suspensions:
                 return
             suspended = self._keys.setdefault(key, _SuspendedKey())
             if failed := suspended.failed_tasks.get((task.queue, task.task_key)):
-                failed.content_digest, failed.failure_time = task.content_digest, monotonic()
+                failed.content_digest, failed.checked_time = task.content_digest, monotonic()
             elif len(suspended.failed_tasks) == _MAX_FAILED_TASKS_PER_KEY:
                 suspended.queues_to_resume.add(cause_queue)
             else:

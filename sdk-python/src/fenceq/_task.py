@@ -1,5 +1,5 @@
 import threading
-from base64 import b64decode
+from base64 import b64decode, b64encode
 from collections.abc import Mapping
 from datetime import datetime, timedelta
 
@@ -47,7 +47,11 @@ class Task:
         if "nextStep" in self._completion:
             raise RuntimeError(f"{self} already has a next step")
         trace_context = None if headers and "traceparent" in headers else self.headers
-        step = {"queue": queue, **encode_content(encode_payload(payload), headers, delay, trace_context)}
+        step = {
+            "queue": queue,
+            "payloadBase64": b64encode(encode_payload(payload)).decode(),
+            **encode_content(headers, delay, trace_context),
+        }
         encode_json(step)  # An invalid argument must fail in the handler.
         self._completion["nextStep"] = step
 

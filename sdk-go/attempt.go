@@ -99,7 +99,7 @@ func (a *attempt) runHandler() outcome {
 	switch err := a.callHandler(ctx); {
 	case err == nil:
 		// Also after a cancellation: an expired lease can complete until the task is leased again.
-		return a.task.createCompletion()
+		return outcome{"complete", a.task.completion}
 	case ctx.Err() == context.DeadlineExceeded:
 		return createFailure(fmt.Sprintf("the handler exceeded attemptTimeout=%v", a.options.AttemptTimeout), nil)
 	case ctx.Err() != nil:

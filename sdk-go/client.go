@@ -96,12 +96,43 @@ type TaskStatus struct {
 	State        string `json:"state"`
 	Attempt      int    `json:"attempt"`
 	FailureCount int    `json:"failureCount"`
+	// Result is empty unless the task has one, and the token may read payloads.
+	Result []byte `json:"resultBase64"`
 }
 
 // GetTask returns the status of a task. orderingKey is empty for a task without one.
-func (c *Client) GetTask(ctx context.Context, queue, taskKey, orderingKey string) (status TaskStatus, err error) {
-	err = c.CallAPI(ctx, "GET", formatTaskPath(queue, taskKey, orderingKey, url.Values{}), nil, &status)
-	return status, err
+func (c *Client) GetTask(ctx context.Context, queue, taskKey, orderingKey string) (TaskStatus, error) {
+	return c.WaitForTask(ctx, queue, taskKey, orderingKey, 0)
+}
+
+// WaitForTask returns the status once the task is finished, or after wait, which is at most a minute.
+func (c *Client) WaitForTask(ctx context.Context, queue, taskKey, orderingKey string, wait time.Duration) (TaskStatus, error) {
+	var response struct {
+		TaskStatus
+		TextResult string `json:"result"`
+	}
+	path := formatTaskPath(queue, taskKey) + formatQuery(orderingKey, "waitMillis", convertToMillis(wait))
+	err := c.callBroker(ctx, true, request{method: "GET", path: path, wait: wait}, nil, &response)
+	response.Result = append(response.Result, response.TextResult...)
+	return response.TaskStatus, err
+}
+
+// SignalResult describes a signal that a task has received.
+type SignalResult struct {
+	Duplicate bool `json:"duplicate"`
+	// Late reports that the step that awaited the signal had already been handed out as timed out.
+	Late bool `json:"late"`
+}
+
+// SendSignal gives an unfinished task the signal name. Repeating the call is safe.
+func (c *Client) SendSignal(ctx context.Context, queue, taskKey, orderingKey, name string, payload []byte) (result SignalResult, err error) {
+	fields := jsonObject{"payloadBase64": append([]byte{}, payload...)}
+	if orderingKey != "" {
+		fields["orderingKey"] = orderingKey
+	}
+	path := formatTaskPath(queue, taskKey) + "/signals/" + url.PathEscape(name)
+	err = c.callBroker(ctx, true, request{method: "POST", path: path}, fields, &result)
+	return result, err
 }
 
 // CallAPI makes any request of the HTTP API, with retries. Only a GET is repeated after an unknown outcome. It encodes

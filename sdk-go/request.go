@@ -3,6 +3,7 @@ package fenceq
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"net/url"
 	"regexp"
@@ -142,10 +143,15 @@ func filterTraceContext(carrier map[string]string) map[string]string {
 
 func formatQueuePath(queue string) string { return "/v1/queues/" + url.PathEscape(queue) }
 
-func formatTaskPath(queue, taskKey, orderingKey string, query url.Values) string {
+func formatTaskPath(queue, taskKey string) string {
+	return formatQueuePath(queue) + "/tasks/" + url.PathEscape(taskKey)
+}
+
+// formatQuery returns a query with the parameter name, and with orderingKey unless that is empty.
+func formatQuery(orderingKey, name string, value any) string {
+	query := url.Values{name: {fmt.Sprint(value)}}
 	if orderingKey != "" {
 		query.Set("orderingKey", orderingKey)
 	}
-	path := formatQueuePath(queue) + "/tasks/" + url.PathEscape(taskKey)
-	return strings.TrimSuffix(path+"?"+strings.ReplaceAll(query.Encode(), "+", "%20"), "?")
+	return "?" + strings.ReplaceAll(query.Encode(), "+", "%20")
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -215,7 +214,7 @@ func (s *suspensions) isCommitted(key string, task taskIdentity, contentDigest *
 		return false
 	}
 	var response struct{ State string }
-	path := formatTaskPath(task.queue, task.taskKey, key, url.Values{"contentDigest": {fmt.Sprint(*contentDigest)}})
+	path := formatTaskPath(task.queue, task.taskKey) + formatQuery(key, "contentDigest", *contentDigest)
 	return s.lookUp(path, deadline, &response) && response.State != ""
 }
 

@@ -25,8 +25,18 @@ type Task struct {
 	// Step starts at 1.
 	Step       int       `json:"step"`
 	EnqueuedAt time.Time `json:"-"`
+	// Signal is nil unless this step has awaited a signal.
+	Signal *Signal `json:"-"`
 
-	nextStep *taskContent
+	// completion holds the fields of the request that completes the task.
+	completion jsonObject
+}
+
+// Signal is what a step has awaited. If TimedOut is set, the step runs without it, and Payload is empty.
+type Signal struct {
+	Name     string `json:"name"`
+	Payload  []byte `json:"payloadBase64"`
+	TimedOut bool   `json:"timedOut"`
 }
 
 // StepRequest describes the next step of a task. Of the current step's headers, it inherits only the trace context.
@@ -34,6 +44,9 @@ type StepRequest struct {
 	Payload []byte
 	Headers map[string]string
 	Delay   time.Duration
+	// Instead of a Delay, the step can wait for the signal named AwaitSignal, for at most SignalTimeout.
+	AwaitSignal   string
+	SignalTimeout time.Duration
 }
 
 // String names the attempt without its payload and headers.
@@ -46,7 +59,7 @@ func (t *Task) TraceContext() map[string]string { return filterTraceContext(t.He
 
 // ContinueWith sets the next step, which starts in queue if the handler returns nil.
 func (t *Task) ContinueWith(queue string, step StepRequest) error {
-	if t.nextStep != nil {
+	if t.completion["nextStep"] != nil {
 		return errors.New("fenceq: the task already has a next step")
 	}
 	traceContext := t.Headers
@@ -57,16 +70,28 @@ func (t *Task) ContinueWith(queue string, step StepRequest) error {
 	if refusal := content.checkText(); refusal != nil {
 		return refusal
 	}
-	t.nextStep = &content
+	nextStep := struct {
+		taskContent
+		AwaitSignal jsonObject `json:"awaitSignal,omitempty"`
+	}{taskContent: content}
+	if step.AwaitSignal != "" || step.SignalTimeout != 0 {
+		nextStep.AwaitSignal = jsonObject{"name": step.AwaitSignal, "timeoutMillis": convertToMillis(step.SignalTimeout)}
+	}
+	t.setCompletionField("nextStep", nextStep)
 	return nil
 }
 
-func (t *Task) createCompletion() outcome {
-	fields := jsonObject{}
-	if t.nextStep != nil {
-		fields["nextStep"] = t.nextStep
+// SetResult sets up to 4 KiB that are kept with the task if the handler returns nil. It excludes a next step.
+func (t *Task) SetResult(result []byte) {
+	t.setCompletionField("resultBase64", append([]byte{}, result...))
+}
+
+// setCompletionField also accepts a Task that a test has created.
+func (t *Task) setCompletionField(name string, value any) {
+	if t.completion == nil {
+		t.completion = jsonObject{}
 	}
-	return outcome{"complete", fields}
+	t.completion[name] = value
 }
 
 type lease struct {
@@ -80,12 +105,17 @@ type leasedTask struct {
 	lease
 	TextPayload      string `json:"payload"`
 	EnqueuedAtMillis int64  `json:"enqueuedAt"`
+	ReceivedSignal   *struct {
+		Signal
+		TextPayload string `json:"payload"`
+	} `json:"signal"`
 }
 
 func (l *leasedTask) createTask() *Task {
 	task := l.Task
-	if task.Payload == nil {
-		task.Payload = []byte(l.TextPayload)
+	task.Payload = append(task.Payload, l.TextPayload...) // A response has only one of the two forms.
+	if signal := l.ReceivedSignal; signal != nil {
+		task.Signal = &Signal{signal.Name, append(signal.Payload, signal.TextPayload...), signal.TimedOut}
 	}
 	task.Step, task.EnqueuedAt = cmp.Or(task.Step, 1), time.UnixMilli(l.EnqueuedAtMillis)
 	return &task

@@ -50,11 +50,11 @@ def parse_request(fields: Command) -> fenceq.TaskRequest:
     )
 
 
-async def invoke(method: Callable[..., Any], *arguments: object) -> Any:
+async def invoke(method: Callable[..., Any], *arguments: object, **options: object) -> Any:
     """Calls a method of either client."""
     if isinstance(getattr(method, "__self__", None), fenceq.Client | fenceq.Worker):
-        return await asyncio.to_thread(method, *arguments)
-    result = method(*arguments)
+        return await asyncio.to_thread(method, *arguments, **options)
+    result = method(*arguments, **options)
     return await result if inspect.isawaitable(result) else result
 
 
@@ -82,6 +82,8 @@ class Driver:
             "taskId": str(task.task_id),
             "payload": task.payload.decode(),
         }
+        if task.signal:
+            event["signal"] = f"{task.signal.name} {task.signal.timed_out} {task.signal.payload.hex()}".lower()
         emit_event(event)
         return event, outcome
 
@@ -136,7 +138,20 @@ class Driver:
                 self.worker = await invoke(self.client.start_worker, command["queue"], handler, worker_options)
                 await invoke(self.worker.wait_until_connected)
             case "continueTask":
-                self.latest_task.continue_with(command["queue"], command["payload"])
+                signal = None
+                if "signal" in command:
+                    signal = command["signal"], timedelta(milliseconds=command["timeoutMillis"])
+                self.latest_task.continue_with(command["queue"], command["payload"], await_signal=signal)
+            case "sendSignal":
+                arguments = [command[name] for name in ("queue", "taskKey", "orderingKey", "signal")]
+                response = await invoke(self.client.send_signal, *arguments, bytes.fromhex(command["hex"]))
+                return "DUPLICATE" if response["duplicate"] else "OK"
+            case "setResult":
+                self.latest_task.set_result(bytes.fromhex(command["hex"]))
+            case "waitForTask":
+                arguments = [command[name] for name in ("queue", "taskKey", "orderingKey")]
+                status = await invoke(self.client.get_task, *arguments, wait=timedelta(minutes=1))
+                return f"{status['state']} {status['result'].hex()}"
             case "runTaskNow" | "rescheduleTask" as action:
                 repair = {"action": "runNow"} if action == "runTaskNow" else {"action": "reschedule", "scheduleAt": 1}
                 path = f"/v1/queues/{command['queue']}/tasks/{command['taskKey']}/repair"

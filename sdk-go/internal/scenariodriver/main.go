@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,15 +18,15 @@ import (
 )
 
 type command struct {
-	ID                                                   int
-	Type, Queue, TaskKey, OrderingKey, Payload, Outcome  string
-	TLSCAFile, TokenFile                                 string
-	Addresses                                            []string
-	TraceContext                                         map[string]string
-	Tasks                                                []command
-	Concurrency                                          int
-	ScheduleAt                                           int64
-	CallTimeoutMillis, LeaseMillis, AttemptTimeoutMillis time.Duration
+	ID                                                                  int
+	Type, Queue, TaskKey, OrderingKey, Payload, Outcome                 string
+	TLSCAFile, TokenFile, Signal, Hex                                   string
+	Addresses                                                           []string
+	TraceContext                                                        map[string]string
+	Tasks                                                               []command
+	Concurrency                                                         int
+	ScheduleAt                                                          int64
+	CallTimeoutMillis, LeaseMillis, AttemptTimeoutMillis, TimeoutMillis time.Duration
 }
 
 type unreadableError struct{}
@@ -79,6 +80,9 @@ func (d *driver) handleTask(ctx context.Context, task *fenceq.Task) error {
 		"traceContext":   task.TraceContext(),
 		"taskId":         fmt.Sprint(task.TaskID),
 		"payload":        string(task.Payload),
+	}
+	if signal := task.Signal; signal != nil {
+		event["signal"] = fmt.Sprintf("%s %t %x", signal.Name, signal.TimedOut, signal.Payload)
 	}
 	d.emitEvent(event)
 	select {
@@ -149,7 +153,7 @@ func (d *driver) startCommand(c command) func() string {
 	d.mutex.Lock()
 	task, outcome := d.latestTask, d.outcomesByTaskKey[c.TaskKey]
 	d.mutex.Unlock()
-	var err error
+	content, err := hex.DecodeString(c.Hex)
 	switch c.Type {
 	case "connect":
 		err = d.connect(c)
@@ -170,7 +174,22 @@ func (d *driver) startCommand(c command) func() string {
 	case "startWorker":
 		err = <-d.startWorker(c)
 	case "continueTask":
-		err = task.ContinueWith(c.Queue, fenceq.StepRequest{Payload: []byte(c.Payload)})
+		err = task.ContinueWith(c.Queue, fenceq.StepRequest{Payload: []byte(c.Payload), AwaitSignal: c.Signal, SignalTimeout: c.TimeoutMillis * time.Millisecond})
+	case "sendSignal":
+		var result fenceq.SignalResult
+		if result, err = d.client.SendSignal(ctx, c.Queue, c.TaskKey, c.OrderingKey, c.Signal, content); result.Duplicate {
+			return func() string { return "DUPLICATE" }
+		}
+	case "setResult":
+		task.SetResult(content)
+	case "waitForTask":
+		return func() string {
+			status, err := d.client.WaitForTask(ctx, c.Queue, c.TaskKey, c.OrderingKey, time.Minute)
+			if err != nil {
+				return formatResult(err)
+			}
+			return fmt.Sprintf("%s %x", status.State, status.Result)
+		}
 	case "runTaskNow", "rescheduleTask":
 		repair := map[string]any{"action": "runNow"}
 		if c.Type == "rescheduleTask" {

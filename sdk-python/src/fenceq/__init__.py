@@ -5,7 +5,7 @@ from ._client import Client, Worker
 from ._errors import FenceqError, OrderingKeySuspendedError, TaskFailedError, TaskReleasedError
 from ._options import ClientOptions, WorkerOptions
 from ._request import EnqueueResult, TaskRequest
-from ._task import Task
+from ._task import Signal, Task
 from ._worker import AsyncWorker
 
 __all__ = [
@@ -16,6 +16,7 @@ __all__ = [
     "EnqueueResult",
     "FenceqError",
     "OrderingKeySuspendedError",
+    "Signal",
     "Task",
     "TaskFailedError",
     "TaskReleasedError",

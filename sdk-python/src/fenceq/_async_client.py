@@ -1,13 +1,15 @@
 import asyncio
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import timedelta
 from time import monotonic
 from typing import Any, Self
 
 from ._attempt import AsyncHandler
+from ._errors import convert_to_millis
 from ._options import ClientOptions, WorkerOptions
 from ._producer import Producer
-from ._request import EnqueueResult, TaskRequest, encode_task, format_path
+from ._request import EnqueueResult, TaskRequest, decode_bytes, encode_base64, encode_task, format_path
 from ._retry import call_broker
 from ._transport import JsonObject, Transport, encode_json
 from ._worker import AsyncWorker
@@ -53,8 +55,24 @@ class AsyncClient:
         fields = {"orderingGroup": ordering_group, "requestId": uuid.uuid4().hex, **(settings or {})}
         return await self._call_broker("PUT", format_path(queue), fields, is_idempotent=True)
 
-    async def get_task(self, queue: str, task_key: str, ordering_key: str | None = None) -> JsonObject:
-        return await self.call_api("GET", format_path(queue, "tasks", task_key, orderingKey=ordering_key))
+    async def get_task(
+        self, queue: str, task_key: str, ordering_key: str | None = None, *, wait: timedelta | None = None
+    ) -> JsonObject:
+        """Returns the task's status, whose "result" is bytes. It first waits up to `wait` for the task to finish."""
+        path = format_path(queue, "tasks", task_key, orderingKey=ordering_key, waitMillis=convert_to_millis(wait))
+        wait_seconds = wait.total_seconds() if wait else 0
+        status = await self._call_broker("GET", path, None, is_idempotent=True, wait_seconds=wait_seconds)
+        if "result" in status or "resultBase64" in status:
+            status["result"] = decode_bytes(status, "result")
+        return status
+
+    async def send_signal(
+        self, queue: str, task_key: str, ordering_key: str | None, name: str, payload: bytes | str
+    ) -> JsonObject:
+        """Gives an unfinished task the signal `name`. Repeating the call is safe."""
+        fields = {"orderingKey": ordering_key, "payloadBase64": encode_base64(payload)}
+        path = format_path(queue, "tasks", task_key, "signals", name)
+        return await self._call_broker("POST", path, fields, is_idempotent=True)
 
     async def call_api(self, method: str, path: str, fields: JsonObject | None = None) -> JsonObject:
         """Makes any request of the HTTP API, with retries. Only a GET is repeated after an unknown outcome."""

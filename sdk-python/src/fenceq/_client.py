@@ -7,6 +7,7 @@ import os
 import threading
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from datetime import timedelta
 from typing import Any, Self, TypeVar
 
 from ._async_client import AsyncClient
@@ -151,8 +152,17 @@ class Client:
     def create_queue(self, queue: str, ordering_group: str, settings: Mapping[str, Any] | None = None) -> JsonObject:
         return self._loop_thread.run_call(lambda: self._client.create_queue(queue, ordering_group, settings))
 
-    def get_task(self, queue: str, task_key: str, ordering_key: str | None = None) -> JsonObject:
-        return self._loop_thread.run_call(lambda: self._client.get_task(queue, task_key, ordering_key))
+    def get_task(
+        self, queue: str, task_key: str, ordering_key: str | None = None, *, wait: timedelta | None = None
+    ) -> JsonObject:
+        return self._loop_thread.run_call(lambda: self._client.get_task(queue, task_key, ordering_key, wait=wait))
+
+    def send_signal(
+        self, queue: str, task_key: str, ordering_key: str | None, name: str, payload: bytes | str
+    ) -> JsonObject:
+        return self._loop_thread.run_call(
+            lambda: self._client.send_signal(queue, task_key, ordering_key, name, payload)
+        )
 
     def call_api(self, method: str, path: str, fields: JsonObject | None = None) -> JsonObject:
         return self._loop_thread.run_call(lambda: self._client.call_api(method, path, fields))

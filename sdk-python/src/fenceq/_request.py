@@ -1,6 +1,6 @@
 import hashlib
 import re
-from base64 import b64encode
+from base64 import b64decode, b64encode
 from collections.abc import Mapping
 from dataclasses import KW_ONLY, dataclass, field
 from datetime import UTC, datetime, timedelta
@@ -67,7 +67,7 @@ def encode_task(queue: str, request: TaskRequest) -> EncodedTask:
     # A key of a wrong type stands for the text that a corrected call would pass.
     identity = str(queue), str(request.task_key), None if request.ordering_key is None else str(request.ordering_key)
     try:
-        payload = encode_payload(request.payload)
+        payload = _encode_payload(request.payload)
         fields = {
             "queue": queue,
             "taskKey": request.task_key,
@@ -87,12 +87,21 @@ def encode_task(queue: str, request: TaskRequest) -> EncodedTask:
         return EncodedTask(*identity, refusal=FenceqError("INVALID_ARGUMENT", detail))
 
 
-def encode_payload(payload: bytes | str) -> bytes:
+def _encode_payload(payload: bytes | str) -> bytes:
     if isinstance(payload, str):
         return payload.encode()
     if isinstance(payload, bytes | bytearray | memoryview):
         return bytes(payload)
     raise TypeError(f"payload must be bytes or str, but is {type(payload).__name__}")
+
+
+def encode_base64(payload: bytes | str) -> str:
+    return b64encode(_encode_payload(payload)).decode()
+
+
+def decode_bytes(fields: JsonObject, name: str) -> bytes:
+    """A response has the field `name` for valid UTF-8, and otherwise another for Base64."""
+    return b64decode(fields[f"{name}Base64"]) if f"{name}Base64" in fields else fields.get(name, "").encode()
 
 
 def encode_content(

@@ -49,8 +49,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(180)
 @ExtendWith(NodeClassArchive.class)
 abstract class SdkScenarios {
-    private static final String KEY = "account-7";
-    private static final long LONG_MILLIS = 150_000;
+    static final String KEY = "account-7";
+    static final long LONG_MILLIS = 150_000;
     private static final String TRACEPARENT = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
 
     @TempDir
@@ -60,7 +60,7 @@ abstract class SdkScenarios {
     private static FenceqClient observer;
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
-    private String queue;
+    String queue;
     private boolean usesDirectRouting = true;
 
     abstract SdkDriver startDriver() throws Exception;
@@ -487,7 +487,7 @@ abstract class SdkScenarios {
         return proxy;
     }
 
-    private SdkDriver connect() throws Exception {
+    SdkDriver connect() throws Exception {
         return connect(cluster.getHttpAddresses(), LONG_MILLIS);
     }
 
@@ -513,7 +513,7 @@ abstract class SdkScenarios {
         return sdk;
     }
 
-    private CompletableFuture<String> enqueueTask(SdkDriver sdk, String taskKey) {
+    CompletableFuture<String> enqueueTask(SdkDriver sdk, String taskKey) {
         return enqueueTask(sdk, queue, taskKey, "", Map.of());
     }
 
@@ -542,7 +542,7 @@ abstract class SdkScenarios {
                 .get();
     }
 
-    private String startWorker(SdkDriver sdk, int concurrency, long leaseMillis, long attemptTimeoutMillis)
+    String startWorker(SdkDriver sdk, int concurrency, long leaseMillis, long attemptTimeoutMillis)
             throws Exception {
         Map<String, ?> options = Map.of(
                 "queue", queue,
@@ -552,13 +552,13 @@ abstract class SdkScenarios {
         return sdk.runCommand("startWorker", options).get();
     }
 
-    private static JsonNode takeTask(SdkDriver sdk, String taskKey, int attempt) throws InterruptedException {
+    static JsonNode takeTask(SdkDriver sdk, String taskKey, int attempt) throws InterruptedException {
         JsonNode task = sdk.startedTasks.take();
         assertEquals(taskKey + " " + attempt, task.get("taskKey").asText() + " " + task.get("attempt"));
         return task;
     }
 
-    private static void finishTask(SdkDriver sdk, String taskKey, String outcome) throws Exception {
+    static void finishTask(SdkDriver sdk, String taskKey, String outcome) throws Exception {
         assertEquals(
                 "OK",
                 sdk.runCommand("finishTask", Map.of("taskKey", taskKey, "outcome", outcome))

@@ -32,3 +32,32 @@ Each ordering key has one queue of calls, and at most one unresolved request. Th
 | A lookup of the first failed task, and then of the call's own | Chosen. The second lookup lets a duplicate pass, so the client needs no memory of the tasks that an earlier lookup has found. |
 
 A call that the client itself refuses, for an invalid argument or a full buffer, waits for its turn like any other. Failing it at once would need a second way to fix a position.
+
+The first version made both lookups for every rejected call, one after another: 3,000 calls behind one failed task took 15.7 s to fail. Skipping the lookups for calls made before the
+failure left 14.0 s, because most of a burst is made after it. Skipping them for calls made before the last lookup that led to a rejection leaves 0.3 s. A replay in the original order
+causes no rejection, so it still gets its lookups.
+
+## Restores
+
+`CallOrder` existed only on streams, so a call that an HTTP client repeated across a restore could overtake the replay of its key's lost tasks. Naming the last confirmed task in `after` cannot
+tell a lost task from an expired one. The HTTP API therefore got the header `Fenceq-Call-Age-Millis`. A request for several keys carries its oldest age, and a key that is refused in it is sent again alone.
+
+## Cost
+
+CPU of the client's process per task of 256 B, at a concurrency of 256, in three runs on a busy machine. The manual has the rates.
+
+| Client | Enqueue (µs) | Poll, handler and completion (µs) |
+|---|---|---|
+| Go | 103 to 135 | 169 to 182 |
+| Python, asyncio | 58 to 74 | 240 to 333 |
+| Python, threads | 285 to 433 | 505 to 576 |
+
+A worker thus costs 9 to 30 times the CPU of the TypeScript SDK's, which was measured on an idle machine. A batched completion in the HTTP API would probably remove most of that; it is not built.
+With 1 MiB, Go's worker needs 17 to 18 ms per task and Python's 5 ms; the likely cause, not profiled, is `encoding/json`.
+
+Two changes of the Python client were measured alternately with the version before, three times each. They were in one build, so each row is the case that the change should dominate.
+
+| Change | Case | CPU per enqueue before | After |
+|---|---|---|---|
+| One wake-up of the event loop per burst of calls | 256 B from 64 threads | 735 to 871 µs | 287 to 334 µs |
+| The payload's Base64 bypasses the JSON encoder | 1 MiB from 8 threads | 17.3 to 19.5 ms | 5.9 to 6.3 ms |

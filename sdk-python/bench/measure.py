@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import fenceq
 
 # The payload's bytes, the number of tasks, and the concurrency.
-CASES = [(256, 30_000, 256), (256, 8_000, 16), (256, 1_000, 1), (16 << 10, 4_000, 64), (1 << 20, 100, 8)]
+CASES = [(256, 10_000, 256), (16 << 10, 2_000, 64), (1 << 20, 60, 8)]
 
 
 @contextlib.contextmanager

@@ -29,7 +29,8 @@ abstract class HttpSdkScenarios extends SdkScenarios {
     @ValueSource(strings = {"6f6b", "ff00"})
     void passesSignalsAndResult(String hex) throws Exception {
         SdkDriver driver = connect();
-        Map<String, ?> fields = Map.of("queue", queue, "taskKey", "payout", "orderingKey", KEY, "signal", "settled", "hex", hex);
+        Map<String, ?> fields =
+                Map.of("queue", queue, "taskKey", "payout", "orderingKey", KEY, "signal", "settled", "hex", hex);
         assertEquals("OK", enqueueTask(driver, "payout").get());
         var status = driver.runCommand("waitForTask", fields);
         startWorker(driver, 1, LONG_MILLIS, LONG_MILLIS);
@@ -37,13 +38,16 @@ abstract class HttpSdkScenarios extends SdkScenarios {
         awaitSignal(driver, "payout", "approved", 1);
 
         String secondKey = "fenceq:" + queue + "/step-2/" + queue + "/payout";
-        assertEquals("approved true ", takeTask(driver, secondKey, 2).get("signal").asText());
+        assertEquals(
+                "approved true ", takeTask(driver, secondKey, 2).get("signal").asText());
         awaitSignal(driver, secondKey, "settled", LONG_MILLIS);
         assertEquals("OK", driver.runCommand("sendSignal", fields).get());
         assertEquals("DUPLICATE", driver.runCommand("sendSignal", fields).get());
 
         String thirdKey = secondKey.replace("step-2", "step-3");
-        assertEquals("settled false " + hex, takeTask(driver, thirdKey, 3).get("signal").asText());
+        assertEquals(
+                "settled false " + hex,
+                takeTask(driver, thirdKey, 3).get("signal").asText());
         assertEquals("OK", driver.runCommand("setResult", fields).get());
         finishTask(driver, thirdKey, "return");
         assertEquals("completed " + hex, status.get());

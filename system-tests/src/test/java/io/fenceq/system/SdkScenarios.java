@@ -542,8 +542,7 @@ abstract class SdkScenarios {
                 .get();
     }
 
-    String startWorker(SdkDriver sdk, int concurrency, long leaseMillis, long attemptTimeoutMillis)
-            throws Exception {
+    String startWorker(SdkDriver sdk, int concurrency, long leaseMillis, long attemptTimeoutMillis) throws Exception {
         Map<String, ?> options = Map.of(
                 "queue", queue,
                 "concurrency", concurrency,

@@ -952,3 +952,41 @@ test("shows a lost broker, a failed replica and the loss of the store's majority
     assert.match(readFailedStatus(), /UNAVAILABLE: the store confirmed no commit/);
   });
 });
+
+test("corrects a blocked task, signals its next step, and shows its result and its events", async () => {
+  await createBlockedKey("wires", "sender-1", ["wire-81"], "unknown IBAN");
+  const { orderingGroup } = await callApi("GET", "queues/wires");
+  await callApi("PATCH", `groups/${orderingGroup}`, { eventRetentionMillis: 600_000 });
+  const completeTask = async (fields) => {
+    const [task] = (await callApi("POST", "leases", { queues: ["wires"], waitMillis: 30_000 })).tasks;
+    await callApi("POST", "leases/complete", { receipt: task.receipt, ...fields });
+    return task;
+  };
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, "wire-81");
+    await clickButton(page, "Correct payload");
+    await page.getByLabel("New payload").fill("corrected IBAN");
+    await page.getByLabel("no earlier attempt took effect").check();
+    await page.getByRole("button", { name: "Correct and retry" }).click();
+    const nextStep = { queue: "wires", payload: "", awaitSignal: { name: "settled", timeoutMillis: 600_000 } };
+    assert.equal((await completeTask({ nextStep })).payload, "corrected IBAN");
+
+    await clickButton(page, "Send signal");
+    await page.getByLabel("Payload, as text").fill("paid");
+    await page.keyboard.press("Enter");
+    assert.deepEqual((await completeTask({ result: `approved ${MARKUP}` })).signal, {
+      name: "settled",
+      payload: "paid",
+    });
+
+    await clickButton(page, "Show result");
+    await page.getByText(`approved ${SHOWN_MARKUP}`).waitFor();
+    await page.evaluate((group) => (location.hash = `#/group?group=${group}`), orderingGroup);
+    await page.getByText("signaled").waitFor();
+    await saveScreenshot(page, "change-feed");
+  });
+  const logs = cluster.nodes.filter((node) => node.role === "broker").map((node) => readFileSync(node.logFile, "utf8"));
+  assert.match(logs.join(""), /repairTask.*wire-81.*payloadSize/);
+  assert.match(logs.join(""), /getTask\b.*wire-81/);
+  assert.doesNotMatch(logs.join(""), /corrected IBAN|approved/);
+});

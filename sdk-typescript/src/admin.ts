@@ -12,7 +12,7 @@ import type {
 } from "./protocol.js";
 import type { RateLimit, RepairTasksRequest, SuccessorAction, TaskPayload, TaskState, TaskStatus } from "./protocol.js";
 import type { Group, ListEventsResponse, RepairTaskRequest, UpdateGroupRequest } from "./protocol.js";
-import { toEpochMillis } from "./task-request.js";
+import { copyPayload, toEpochMillis } from "./task-request.js";
 
 /**
  * Changes queues, and inspects and repairs tasks. Each method is retried and rejects like the other calls of its client.
@@ -136,12 +136,20 @@ export class FenceqAdmin {
   }
 
   /**
-   * Makes a blocked task, or one that awaits a retry, ready. Like the next two methods, it rejects with
+   * Makes a blocked task, or one that awaits a retry, ready. Like the next methods, it rejects with
    * TASK_STATE_CONFLICT if the task's ID, state or attempt has changed since `task` was read, and is not repeated after
    * an unknown outcome.
    */
   retryTask(task: TaskStatus, reason: string): Promise<TaskStatus> {
     return this.#repairTask(task, "RETRY", reason);
+  }
+
+  /**
+   * Retries a blocked task with another payload, and so with a new idempotency key. Call it only if you have confirmed
+   * that no earlier attempt took effect.
+   */
+  async correctTask(task: TaskStatus, payload: Uint8Array | string, reason: string): Promise<TaskStatus> {
+    return this.#repairTask(task, "RETRY", reason, { payload: convertArguments(() => copyPayload(payload)) });
   }
 
   /** Finishes a task that is not leased, without running it. */

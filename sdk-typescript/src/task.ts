@@ -31,6 +31,7 @@ export class Task {
   readonly step: number;
   /** Present if the step has `awaitSignal`. It has a payload unless it has timed out. */
   readonly receivedSignal: { name: string; payload: Buffer | undefined; timedOut: boolean } | undefined;
+  readonly #correctionCount: number | undefined;
   readonly #cancellation: AbortController;
   readonly #attempt: CompletionReceiver;
 
@@ -52,6 +53,7 @@ export class Task {
       payload: signal.payload && Buffer.from(signal.payload),
       timedOut: signal.timedOut === true,
     };
+    this.#correctionCount = task.correctionCount;
     this.#cancellation = cancellation;
     this.#attempt = attempt;
   }
@@ -78,13 +80,17 @@ export class Task {
     return this.#cancellation.signal;
   }
 
-  /** A SHA-256 digest of the queue, ordering key and task key: the same in every attempt of a step. */
+  /** A SHA-256 digest that is the same in every attempt of a step, until an operator corrects its payload. */
   get idempotencyKey(): string {
     const hash = createHash("sha256");
     const length = Buffer.alloc(4);
     for (const part of [this.queue, this.orderingKey ?? "", this.taskKey]) {
       length.writeInt32LE(Buffer.byteLength(part));
       hash.update(length).update(part);
+    }
+    if (this.#correctionCount !== undefined) {
+      length.writeInt32LE(this.#correctionCount);
+      hash.update(length);
     }
     return hash.digest("hex");
   }

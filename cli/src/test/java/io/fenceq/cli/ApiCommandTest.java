@@ -250,6 +250,21 @@ class ApiCommandTest {
     }
 
     @Test
+    void correctsBlockedTaskOnlyAfterConfirmation() throws Exception {
+        runSuccessfully("queue create ibans --group ibans");
+        runSuccessfully("task enqueue ibans payout-1 --payload wrong");
+        runSuccessfully("task fail --permanent " + leaseTask("ibans"));
+        assertEquals(1, runCommand("task retry ibans payout-1 --payload right").exitStatus());
+        assertEquals(
+                2,
+                runCommand("task retry ibans --all blocked --payload right --yes")
+                        .exitStatus());
+        runSuccessfully("task retry ibans payout-1 --payload right --yes");
+        assertEquals(
+                "right", readJson("task lease --wait 30s ibans").get("payload").asText());
+    }
+
+    @Test
     void sharesRateLimitBetweenQueues() throws Exception {
         assertEquals(
                 3,

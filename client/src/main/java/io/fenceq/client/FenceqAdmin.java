@@ -1,6 +1,7 @@
 package io.fenceq.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.DeleteRateLimitRequest;
@@ -212,6 +213,17 @@ public final class FenceqAdmin {
     @CanIgnoreReturnValue
     public TaskStatus retryTask(TaskStatus task, String reason) {
         return repairTask(createRepair(task, RepairAction.RETRY, reason).build());
+    }
+
+    /**
+     * Retries a blocked task with another payload, and so with a new idempotency key. Call it only if you have confirmed that no
+     * earlier attempt took effect. See {@link #repairTask} for {@code task}.
+     */
+    @CanIgnoreReturnValue
+    public TaskStatus correctTask(TaskStatus task, ByteString payload, String reason) {
+        return repairTask(createRepair(task, RepairAction.RETRY, reason)
+                .setPayload(payload)
+                .build());
     }
 
     /** Finishes a task that is not leased, without running it. See {@link #repairTask} for {@code task}. */

@@ -92,7 +92,7 @@ public final class Task {
         return task.getEnqueuedAt();
     }
 
-    /** A SHA-256 digest, in 64 hexadecimal digits, of the queue, ordering key and task key: the same in every attempt of a step. */
+    /** A SHA-256 digest, in 64 hexadecimal digits, of the queue, ordering key and task key: the same in every attempt of a step, until an operator corrects its payload. */
     public String idempotencyKey() {
         return IdempotencyKeys.computeKey(task);
     }

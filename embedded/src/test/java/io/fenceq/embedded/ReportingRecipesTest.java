@@ -7,16 +7,19 @@ import com.google.protobuf.ByteString;
 import io.fenceq.client.FenceqAdmin;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.StepRequest;
+import io.fenceq.client.TaskFailedException;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.TaskErrors;
 import io.fenceq.protocol.v1.ListEventsResponse;
 import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.protocol.v1.UpdateGroupRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -82,5 +85,25 @@ class ReportingRecipesTest {
                 client.waitForTask("payouts", "payout-81", "account-7", WAIT)
                         .getResult()
                         .toStringUtf8());
+    }
+
+    @Test
+    void correctsABlockedTask(FenceqClient client) {
+        client.createQueue("wires", "wires");
+        var idempotencyKeys = new CopyOnWriteArraySet<String>();
+        client.startWorker("wires", WorkerOptions.getDefaults(), task -> {
+            idempotencyKeys.add(task.idempotencyKey());
+            if (task.payload().toStringUtf8().equals("wrong")) throw TaskFailedException.permanent("unknown IBAN");
+        });
+        client.enqueueTask("wires", TaskRequest.of("wire-81", "wrong"));
+        TaskStatus task;
+        do {
+            task = client.waitForTask("wires", "wire-81", null, Duration.ofMillis(20));
+        } while (task.getState() != TaskState.BLOCKED);
+        client.getAdmin().correctTask(task, ByteString.copyFromUtf8("right"), "IBAN corrected");
+        assertEquals(
+                TaskState.COMPLETED,
+                client.waitForTask("wires", "wire-81", null, WAIT).getState());
+        assertEquals(2, idempotencyKeys.size());
     }
 }

@@ -1,6 +1,7 @@
 package io.fenceq.broker.auth;
 
 import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.fenceq.core.access.Principal;
@@ -13,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.spi.LoggingEventBuilder;
 
-/** Writes one structured line per operator action. No such request has a field for a payload or a credential. */
+/** Writes one structured line per operator action. It has only the size of a payload, and no request has a credential. */
 public final class AuditLog {
     private static final Logger LOG = LoggerFactory.getLogger("io.fenceq.audit");
     private static final int MAX_VALUE_CHARS = 600;
@@ -84,6 +85,10 @@ public final class AuditLog {
 
     private static LoggingEventBuilder addFields(LoggingEventBuilder line, Message message) {
         for (var field : message.getAllFields().entrySet()) {
+            if (field.getValue() instanceof ByteString bytes) {
+                line = line.addKeyValue(field.getKey().getJsonName() + "Size", bytes.size());
+                continue;
+            }
             line = field.getValue() instanceof Message nested
                     ? addFields(line, nested)
                     : line.addKeyValue(

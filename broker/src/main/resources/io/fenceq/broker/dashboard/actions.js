@@ -73,6 +73,9 @@ export function createTaskButtons(task) {
       task.resultSize !== undefined &&
       createButton("Show result", () => showResult(task)),
     isActionAllowed("produce") && Boolean(task.awaitedSignal) && createButton("Send signal", () => confirmSignal(task)),
+    ["administer", "produce"].every(isActionAllowed) &&
+      task.state === "blocked" &&
+      createButton("Correct payload", () => confirmCorrection(task)),
     isActionAllowed("administer") &&
       repairs.map((action) =>
         createButton(REPAIR_LABELS[action], () => confirmRepair(action, task), getVariant(action)),
@@ -128,6 +131,36 @@ function confirmRepair(action, task) {
   );
 }
 
+function confirmCorrection(task) {
+  const sendCorrection = async ({ payload, reason }) => {
+    const result = await sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
+      action: "retry",
+      payload,
+      reason,
+      orderingKey: task.orderingKey,
+      expectedTaskId: task.taskId,
+      expectedAttempt: task.attempt,
+    });
+    return `Task ${task.taskKey} is ${formatConstant(result.state)}, with the new payload.`;
+  };
+  showConfirmation(
+    "Retry with another payload?",
+    [
+      describeTask(task),
+      createPayloadInput("New payload, as text", true),
+      createElement("p.muted", "The task gets a new idempotency key, so the provider treats it as a new request."),
+      createElement(
+        "label.choice",
+        createElement("input", { type: "checkbox", required: "" }),
+        "I have confirmed that no earlier attempt took effect",
+      ),
+      createReasonInput("the task's history"),
+    ],
+    createElement("button.danger", "Correct and retry"),
+    (fields) => runChange(() => sendCorrection(fields)),
+  );
+}
+
 function confirmSignal(task) {
   const { queue, taskKey, orderingKey, awaitedSignal } = task;
   const sendSignal = async ({ payload }) => {
@@ -137,14 +170,15 @@ function confirmSignal(task) {
   };
   showConfirmation(
     `Send signal ${awaitedSignal}?`,
-    [describeTask(task), createPayloadInput("Payload, as text")],
+    [describeTask(task), createPayloadInput("Payload, as text", false)],
     createElement("button.primary", "Send signal"),
     (fields) => runChange(() => sendSignal(fields)),
   );
 }
 
-function createPayloadInput(label) {
-  return createElement("label", label, createElement("input", { name: "payload", autocomplete: "off" }));
+function createPayloadInput(label, isRequired) {
+  const input = createElement("input", { name: "payload", autocomplete: "off", required: isRequired && "" });
+  return createElement("label", label, input);
 }
 
 /** Only a pause of its ordering key keeps a task from being handed out again. */

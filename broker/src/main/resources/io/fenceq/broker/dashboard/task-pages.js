@@ -201,6 +201,7 @@ export async function renderTask(parameters) {
     "Inherited priority": task.inheritedPriority && String(task.inheritedPriority),
     Attempts: String(task.attempt),
     Failures: String(task.failureCount),
+    Corrections: task.correctionCount,
     "Awaited signal": task.awaitedSignal,
     "Received signals": task.signals.join(", "),
     Result: task.resultSize !== undefined && `${formatCount(task.resultSize)} bytes`,

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 class PayloadOptions {
     private static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
-    @Option(names = "--payload", paramLabel = "TEXT", description = "This option or the next is required.")
+    @Option(names = "--payload", paramLabel = "TEXT", description = "The payload, as UTF-8.")
     @Nullable
     String payload;
 

@@ -60,6 +60,12 @@ final class RepairOptions {
                     "Cancel the " + TaskView.formatConstant(task.getState()) + " task " + task.getTaskKey()
                             + " of queue " + task.getQueue() + describeConsequence(repair.getSuccessors()) + "?");
         }
+        if (repair.hasPayload()) {
+            command.confirmAction(
+                    confirmation,
+                    "Task " + task.getTaskKey() + " of queue " + task.getQueue()
+                            + " will run with another payload and a new idempotency key. Have you confirmed that no earlier attempt took effect?");
+        }
         repair.setQueue(task.getQueue())
                 .setTaskKey(task.getTaskKey())
                 .setReason(reason)

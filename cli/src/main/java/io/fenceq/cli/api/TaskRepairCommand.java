@@ -63,7 +63,7 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
     private long refusalCount;
     private boolean hasUnknownOutcome;
 
-    abstract RepairTaskRequest.Builder createRepair();
+    abstract RepairTaskRequest.Builder createRepair() throws IOException;
 
     @Override
     final ExitStatus runCommand() throws IOException {
@@ -77,6 +77,7 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
         }
         if (taskKey != null || state == null) throw createUsageError("give either TASK_KEY, or --all and its filters");
         RepairTaskRequest.Builder repair = createRepair();
+        if (repair.hasPayload()) throw createUsageError("a payload requires TASK_KEY");
         if (repair.getAllowLeased()) throw createUsageError("--allow-leased requires TASK_KEY");
         var selection = RepairTasksRequest.newBuilder()
                 .setQueue(queue)
@@ -153,11 +154,18 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
         } while (!request.getPageToken().isEmpty());
     }
 
-    @Command(name = "retry", description = "Make blocked tasks, or tasks that await a retry, ready at their position.")
+    @Command(
+            name = "retry",
+            description =
+                    "Make blocked tasks, or tasks that await a retry, ready at their position. A payload replaces that of one blocked task.")
     static final class RetryCommand extends TaskRepairCommand {
+        @Mixin
+        PayloadOptions correction = new PayloadOptions();
+
         @Override
-        RepairTaskRequest.Builder createRepair() {
-            return RepairTaskRequest.newBuilder().setAction(RepairAction.RETRY);
+        RepairTaskRequest.Builder createRepair() throws IOException {
+            var repair = RepairTaskRequest.newBuilder().setAction(RepairAction.RETRY);
+            return correction.hasPayload() ? repair.setPayload(correction.readPayload(this)) : repair;
         }
     }
 

@@ -68,6 +68,7 @@ public final class TaskView {
         if (task.hasInheritedPriority()) table.addRow("Inherited priority", task.getInheritedPriority());
         if (task.hasAwaitedSignal()) table.addRow("Awaited signal", task.getAwaitedSignal());
         for (String name : task.getSignalsList()) table.addRow("Received signal", name);
+        if (task.hasCorrectionCount()) table.addRow("Corrections", task.getCorrectionCount());
         if (task.hasResultSize())
             table.addRow(
                     "Result",

@@ -18,6 +18,7 @@ import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Request.OperationCase;
 import io.fenceq.protocol.v1.SuccessorAction;
@@ -149,9 +150,7 @@ public final class Permissions {
                         principal,
                         Action.ADMINISTER,
                         request.getUpdateOrderingKey().getQueue());
-            case REPAIR_TASK ->
-                findProblem(
-                        principal, Action.ADMINISTER, request.getRepairTask().getQueue());
+            case REPAIR_TASK -> findRepairProblem(principal, request.getRepairTask());
             case REPAIR_TASKS ->
                 findProblem(
                         principal, Action.ADMINISTER, request.getRepairTasks().getQueue());
@@ -262,6 +261,12 @@ public final class Permissions {
         return problem != null || !task.hasAfter()
                 ? problem
                 : findProblem(principal, Action.PRODUCE, Enqueues.getPredecessorQueue(task));
+    }
+
+    /** A correction decides what a worker does, as an enqueue does. */
+    private static @Nullable Problem findRepairProblem(Principal principal, RepairTaskRequest repair) {
+        Problem problem = findProblem(principal, Action.ADMINISTER, repair.getQueue());
+        return problem != null || !repair.hasPayload() ? problem : findActionProblem(principal, Action.PRODUCE);
     }
 
     private static @Nullable Problem findBatchProblem(Principal principal, List<EnqueueTaskRequest> tasks) {

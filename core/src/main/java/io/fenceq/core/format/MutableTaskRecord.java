@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.proto.Continuation;
+import io.fenceq.core.proto.CorrectionRecord;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.proto.TaskRecord.Outcome;
 import io.fenceq.core.proto.TaskSignals;
@@ -71,6 +72,7 @@ public final class MutableTaskRecord {
     public @Nullable ByteString result;
     public boolean hasKeyReservation;
     public @Nullable TaskSignals signals;
+    public @Nullable CorrectionRecord corrections;
     public final EventHistory history = new EventHistory();
 
     public MutableTaskRecord() {}
@@ -116,6 +118,7 @@ public final class MutableTaskRecord {
         result = record.hasResult() ? record.getResult() : null;
         hasKeyReservation = record.getHasKeyReservation();
         signals = record.hasSignals() ? record.getSignals() : null;
+        corrections = record.hasCorrections() ? record.getCorrections() : null;
         record.getHistoryList().forEach(history::addEvent);
     }
 
@@ -152,8 +155,13 @@ public final class MutableTaskRecord {
         return BigEndian.joinHalves(enqueueCallIdPrefix, enqueueCallId);
     }
 
+    public int getCorrectionCount() {
+        return corrections == null ? 0 : corrections.getCount();
+    }
+
     /** Returns the ID that was allocated when the task, or its current step, entered its queue. */
     public long getEntryId() {
+        if (corrections != null) return corrections.getEntryId();
         return bodyId == 0 ? getFirstTaskId() : bodyId;
     }
 
@@ -241,6 +249,7 @@ public final class MutableTaskRecord {
         for (int i = 0; i < extensionIds.size(); i++)
             output.writePresentFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));
         output.writeVarint(TaskRecord.STATE_CHANGE_ID_FIELD_NUMBER, stateChangeId);
+        if (corrections != null) output.writeMessage(TaskRecord.CORRECTIONS_FIELD_NUMBER, corrections);
         if (signals != null) output.writeMessage(TaskRecord.SIGNALS_FIELD_NUMBER, signals);
         if (result != null) {
             output.writeLength(TaskRecord.RESULT_FIELD_NUMBER, result.size());

@@ -260,15 +260,7 @@ public final class Gateway implements Role {
     private void startCall(Call call, Request request) {
         switch (request.getOperationCase()) {
             case ENQUEUE_TASK -> taskRequests.enqueueTask(call, request);
-            case GET_TASK -> {
-                var query = request.getGetTask();
-                taskRequests.routeByKey(
-                        waitingCalls.addWait(call, request),
-                        request,
-                        query.getQueue(),
-                        query.getOrderingKey(),
-                        query.getTaskKey());
-            }
+            case GET_TASK -> taskRequests.getTask(waitingCalls.addWait(call, request), request);
             case SEND_SIGNAL -> {
                 var signal = request.getSendSignal();
                 taskRequests.routeByKey(call, request, signal.getQueue(), signal.getOrderingKey(), signal.getTaskKey());

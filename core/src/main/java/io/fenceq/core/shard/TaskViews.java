@@ -55,6 +55,7 @@ public final class TaskViews {
         output.writeVarint(LeasedTask.SKIPPED_ATTEMPT_COUNT_FIELD_NUMBER, record.skippedAttemptCount);
         if (record.getStep() > 1) output.writeVarint(LeasedTask.STEP_FIELD_NUMBER, record.getStep());
         output.writeVarint(LeasedTask.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, record.unconfirmedAttemptCount);
+        output.writeVarint(LeasedTask.CORRECTION_COUNT_FIELD_NUMBER, record.getCorrectionCount());
         if (record.signals != null && !record.signals.getAwaitedName().isEmpty())
             output.writeMessage(LeasedTask.SIGNAL_FIELD_NUMBER, SignalRecords.createHandOut(record.signals));
         output.writeBool(LeasedTask.UNCONFIRMED_FIELD_NUMBER, record.isUnconfirmed);
@@ -105,6 +106,7 @@ public final class TaskViews {
         for (ReceivedSignal signal : SignalRecords.listReceived(record.signals)) status.addSignals(signal.getName());
         if (record.signals != null && SignalRecords.isAwaiting(record.signals))
             status.setAwaitedSignal(record.signals.getAwaitedName());
+        if (record.getCorrectionCount() > 0) status.setCorrectionCount(record.getCorrectionCount());
         if (record.result != null) status.setResultSize(record.result.size());
         if (record.getStep() > 1) status.setStep(record.getStep());
         if (record.originQueueId != 0)

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceq.core.proto.Continuation;
+import io.fenceq.core.proto.CorrectionRecord;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.proto.TaskSignals;
 import io.fenceq.protocol.v1.TaskEvent;
@@ -52,16 +53,20 @@ class MutableTaskRecordTest {
                 yield values.get(random.nextInt(values.size()));
             }
             default ->
-                field.getMessageType().equals(TaskSignals.getDescriptor())
-                        ? TaskSignals.newBuilder().setAwaitedName(text).build()
-                        : field.getMessageType().equals(Continuation.getDescriptor())
-                                ? List.of(
-                                        Continuation.newBuilder().setQueue(text).build())
-                                : List.of(
-                                        TaskEvent.newBuilder().setDetail(text).build(),
-                                        TaskEvent.newBuilder()
-                                                .setTime(random.nextLong())
-                                                .build());
+                switch (field.getNumber()) {
+                    case TaskRecord.SIGNALS_FIELD_NUMBER ->
+                        TaskSignals.newBuilder().setAwaitedName(text).build();
+                    case TaskRecord.CORRECTIONS_FIELD_NUMBER ->
+                        CorrectionRecord.newBuilder().setCount(random.nextInt()).build();
+                    case TaskRecord.CONTINUATIONS_FIELD_NUMBER ->
+                        List.of(Continuation.newBuilder().setQueue(text).build());
+                    default ->
+                        List.of(
+                                TaskEvent.newBuilder().setDetail(text).build(),
+                                TaskEvent.newBuilder()
+                                        .setTime(random.nextLong())
+                                        .build());
+                };
         };
     }
 }

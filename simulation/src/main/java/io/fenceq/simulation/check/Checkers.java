@@ -41,8 +41,9 @@ public final class Checkers {
         this.scheduler = scheduler;
         state = new CommittedState(store::getLease, store.getLayout().getShardCount());
         noStarvedQueue = new NoStarvedQueue(state, scheduler);
-        // ConsistentRows comes first, because it reads the bodies for DurableEnqueue.
+        // ConsistentRows needs the corrections, and reads the bodies for DurableEnqueue.
         invariants = List.of(
+                new Corrections(state),
                 new ConsistentRows(),
                 new DurableEnqueue(state),
                 new PerKeyOrder(state),

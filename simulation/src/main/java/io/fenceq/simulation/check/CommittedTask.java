@@ -1,5 +1,7 @@
 package io.fenceq.simulation.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskBody;
@@ -19,6 +21,10 @@ public final class CommittedTask {
     /** A step after the first. Its attempts are those above {@code previousAttempt}. */
     record Step(QueueDescriptor queue, String taskKey, TaskBody body, AwaitSignal awaitSignal, int previousAttempt) {}
 
+    /** A replaced payload. It applies to the further attempts of the step of {@code previousAttempt}. */
+    record Correction(ByteString payload, int previousAttempt) {}
+
+    final List<Correction> corrections = new ArrayList<>(0);
     final List<Step> laterSteps = new ArrayList<>(0);
     final CommittedShard shard;
     final ByteString row;
@@ -82,6 +88,23 @@ public final class CommittedTask {
                 .filter(step -> step.previousAttempt < attempt)
                 .reduce((earlier, later) -> later)
                 .orElse(null);
+    }
+
+    /** Returns those that apply to {@code attempt}, oldest first. */
+    List<Correction> listCorrections(int attempt) {
+        Step step = findStep(attempt);
+        return corrections.stream()
+                .filter(correction -> correction.previousAttempt < attempt
+                        && correction.previousAttempt > (step == null ? 0 : step.previousAttempt))
+                .toList();
+    }
+
+    /** {@link #body} is not null. */
+    TaskBody getBody(int attempt) {
+        Step step = findStep(attempt);
+        TaskBody.Builder stepBody = (step == null ? requireNonNull(body) : step.body).toBuilder();
+        for (Correction correction : listCorrections(attempt)) stepBody.setPayload(correction.payload);
+        return stepBody.build();
     }
 
     /** Returns whether the task holds a position in its queue and its key. */

@@ -138,9 +138,7 @@ final class ConsistentRows implements Invariant {
         if (task.body == null)
             task.body = CommittedState.parse(
                     TaskBody.parser(), requireNonNull(value).toByteArray());
-        CommittedTask.Step step = task.findStep(Integer.MAX_VALUE);
-        checkInvariant(
-                (step == null ? task.body : step.body()).toByteString().equals(value), "the body of %s changed", task);
+        checkInvariant(task.getBody(Integer.MAX_VALUE).toByteString().equals(value), "the body of %s changed", task);
         checkInvariant(
                 keys.size() == 1 || ByteString.EMPTY.equals(task.shard.derivedRows.get(keys.get(1))),
                 "%s has no empty row beside its detached body",

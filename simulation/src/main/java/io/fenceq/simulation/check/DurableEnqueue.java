@@ -178,7 +178,7 @@ final class DurableEnqueue implements Invariant {
         CommittedTask.Step step = task.findStep(handOut.getAttempt());
         QueueDescriptor queue = step == null ? task.queue : step.queue();
         checkInvariant(
-                (task.body == null || Objects.equals(body, step == null ? task.body : step.body()))
+                (task.body == null || body.equals(task.getBody(handOut.getAttempt())))
                         && handOut.getTaskKey().equals(step == null ? task.taskKey : step.taskKey())
                         && state.getShard(task.queue, handOut.getPartition()).id == task.shard.id
                         && handOut.getQueue().equals(queue.getName())

@@ -8,7 +8,7 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskPayload;
 import java.util.function.Consumer;
 
-/** A read of a first step's payload returns the committed payload and headers of that task. */
+/** A read of a first step's payload returns the committed payload and headers of that task, or a correction of them. */
 record PayloadReads(CommittedState state) implements Invariant {
     @Override
     public Consumer<Response> observeRequest(Request request) {
@@ -23,7 +23,12 @@ record PayloadReads(CommittedState state) implements Invariant {
                     .build();
             // A task that ended in the commit that created it has no committed body.
             checkInvariant(
-                    state.getTasks(taskKey).stream().anyMatch(task -> task.body == null || body.equals(task.body)),
+                    state.getTasks(taskKey).stream()
+                            .anyMatch(task -> task.body == null
+                                    || body.equals(task.body)
+                                    || task.corrections.stream()
+                                            .anyMatch(correction ->
+                                                    body.equals(task.getBody(correction.previousAttempt() + 1)))),
                     "taskKey=%s has no committed body %s",
                     taskKey,
                     body);

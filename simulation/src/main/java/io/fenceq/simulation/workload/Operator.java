@@ -50,6 +50,7 @@ final class Operator {
         List<Consumer<Request.Builder>> optional = List.of(
                 this::getTask,
                 this::waitForTask,
+                this::correctTask,
                 this::sendSignal,
                 this::sendSignal,
                 this::sendSignal,
@@ -157,6 +158,7 @@ final class Operator {
                     .setQueue(queue)
                     .setTaskKey(taskKey)
                     .setAction(task.getState() == TaskState.BLOCKED ? RepairAction.RETRY : RepairAction.REDRIVE);
+            if (task.getState() == TaskState.BLOCKED && scheduler.drawChance(0.3)) repair.setPayload(drawCorrection());
             if (task.hasOrderingKey()) repair.setOrderingKey(task.getOrderingKey());
         } else {
             return;
@@ -191,6 +193,16 @@ final class Operator {
                 .setName(queueSet.drawSignalName())
                 .setPayload(ByteString.copyFromUtf8(scheduler.drawElement(List.of("", "settled", "settled"))));
         if (named.hasOrderingKey()) signal.setOrderingKey(named.getOrderingKey());
+    }
+
+    private void correctTask(Request.Builder request) {
+        RepairTaskRequest.Builder repair = drawRepair(request, task -> task.getState() == TaskState.BLOCKED);
+        if (repair != null) repair.setAction(RepairAction.RETRY).setPayload(drawCorrection());
+    }
+
+    /** Each differs from all earlier payloads. */
+    private ByteString drawCorrection() {
+        return ByteString.copyFromUtf8(("correction" + repairCount).repeat(scheduler.drawElement(List.of(1, 30))));
     }
 
     private void getTaskPayload(Request.Builder request) {

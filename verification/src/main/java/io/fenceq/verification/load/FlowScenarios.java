@@ -14,7 +14,9 @@ import static io.fenceq.verification.load.ScenarioQueue.checkEqual;
 import com.google.protobuf.ByteString;
 import io.fenceq.protocol.Waits;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.FailTaskRequest;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.RepairAction;
@@ -27,10 +29,12 @@ import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** The {@link OperatorScenarios scenarios} of next steps, signals, results and scheduled tasks. */
+/** The {@link OperatorScenarios scenarios} of next steps, signals, results, corrections and scheduled tasks. */
 final class FlowScenarios {
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -95,6 +99,39 @@ final class FlowScenarios {
                 ? awaited
                 : queue.call(query).getGetTask();
         checkEqual(WRONG_STATUS, "the result", "approved", status.getResult().toStringUtf8());
+    }
+
+    static void correctBlockedTask(ScenarioQueue queue) throws InterruptedException {
+        queue.createQueue(3);
+        EnqueueTaskRequest.Builder original = queue.createTask("a0").setPayload(ByteString.copyFromUtf8("wrong"));
+        long taskId = queue.enqueueTask(original).getTaskId();
+        queue.enqueueTasks(List.of("a1"));
+        Set<String> earlierKeys = new HashSet<>();
+        while (queue.getTask("a0").getState() != TaskState.BLOCKED) {
+            for (LeasedTask task : queue.leaseUncheckedTasks(1)) {
+                earlierKeys.add(task.getIdempotencyKey());
+                var failure = FailTaskRequest.newBuilder()
+                        .setReceipt(task.getReceipt())
+                        .setPermanent(true);
+                queue.call(Request.newBuilder().setFailTask(failure), ErrorCode.STALE_ATTEMPT, ErrorCode.STALE_EPOCH);
+            }
+        }
+        var correction = RepairTaskRequest.newBuilder()
+                .setQueue(queue.name)
+                .setTaskKey("a0")
+                .setOrderingKey("a")
+                .setAction(RepairAction.RETRY)
+                .setPayload(ByteString.copyFromUtf8("a0"));
+        queue.call(Request.newBuilder().setRepairTask(correction), ErrorCode.TASK_STATE_CONFLICT);
+        checkEqual(
+                DUPLICATED_TASK,
+                "the ID of the repeated enqueue",
+                taskId,
+                queue.enqueueTask(original).getTaskId());
+        LeasedTask corrected = completeStep(queue, "a0", CompleteTaskRequest.newBuilder());
+        checkEqual(CORRUPTED_TASK, "the number of corrections", 1, corrected.getCorrectionCount());
+        checkEqual(CORRUPTED_TASK, "a new idempotency key", true, earlierKeys.add(corrected.getIdempotencyKey()));
+        checkEqual(REORDERED_TASK, "the hand-outs after the corrected task", List.of("a1"), queue.drainTaskKeys());
     }
 
     /** The first task gets its signal while it waits, the second before it has run, and the third times out. */

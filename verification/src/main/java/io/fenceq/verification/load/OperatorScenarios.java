@@ -66,6 +66,7 @@ final class OperatorScenarios {
             OperatorScenarios::deduplicateTasks,
             FlowScenarios::continueTask,
             FlowScenarios::waitForResult,
+            FlowScenarios::correctBlockedTask,
             FlowScenarios::awaitSignals,
             FlowScenarios::scheduleTasks,
             SchedulingScenarios::alternateFairnessKeys,

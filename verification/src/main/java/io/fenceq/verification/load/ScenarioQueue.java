@@ -197,10 +197,15 @@ final class ScenarioQueue {
         return entries;
     }
 
-    List<LeasedTask> leaseTasks(int maxTasks) throws InterruptedException {
+    List<LeasedTask> leaseUncheckedTasks(int maxTasks) throws InterruptedException {
         Request.Builder request = Request.newBuilder();
         request.getLeaseTasksBuilder().addQueues(name).setMaxTasks(maxTasks).setWaitMillis(POLL_WAIT_MILLIS);
-        List<LeasedTask> tasks = call(request).getLeaseTasks().getTasksList();
+        return call(request).getLeaseTasks().getTasksList();
+    }
+
+    /** The payload of each task must be its task key. */
+    List<LeasedTask> leaseTasks(int maxTasks) throws InterruptedException {
+        List<LeasedTask> tasks = leaseUncheckedTasks(maxTasks);
         for (LeasedTask task : tasks)
             checkEqual(
                     CORRUPTED_TASK,

@@ -430,6 +430,9 @@ public final class RequestValidator {
         checkRescheduling(repair.getAction(), repair.hasScheduleAt(), repair.getScheduleAt());
         checkTaskKeys(repair.getQueue(), repair.getTaskKey(), repair.hasOrderingKey(), repair.getOrderingKey());
         checkAction(repair.getAction(), repair.getSuccessors(), repair.getReason());
+        if (repair.hasPayload() && repair.getAction() != RepairAction.RETRY)
+            throw new InvalidRequestException("payload requires action=retry");
+        checkSize("payload", repair.getPayload().size(), MAX_PAYLOAD_BYTES);
         if ((repair.hasExpectedSuccessorCount() || repair.hasMaxSuccessorId())
                 && repair.getSuccessors() != SuccessorAction.CANCEL_SUCCESSORS) {
             throw new InvalidRequestException(

@@ -12,10 +12,12 @@ import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Enqueues;
+import io.fenceq.protocol.TaskStates;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
@@ -34,6 +36,22 @@ public final class TaskRequests {
         this.router = router;
         this.directory = directory;
         this.validator = validator;
+    }
+
+    /** The owner knows the end of a wait only roughly, so the query is repeated if that owner ends it early. */
+    public void getTask(Call call, Request request) {
+        GetTaskRequest query = request.getGetTask();
+        Call attempt = query.getWaitMillis() == 0
+                ? call
+                : call.createPart(response -> {
+                    boolean isEarly = response.hasGetTask()
+                            && !TaskStates.FINISHED.contains(
+                                    response.getGetTask().getState())
+                            && router.context.getNanos() < call.deadlineNanos - Call.TIMEOUT_NANOS;
+                    if (isEarly && !call.isAnswered()) getTask(call, request);
+                    else call.reply(response);
+                });
+        routeByKey(attempt, request, query.getQueue(), query.getOrderingKey(), query.getTaskKey());
     }
 
     /** Sends {@code request} to the partition of {@code orderingKey}, or of {@code taskKey} if the former is empty. */

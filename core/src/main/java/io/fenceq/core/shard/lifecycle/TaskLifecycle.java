@@ -11,10 +11,12 @@ import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
 import io.fenceq.core.format.SignalRecords;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.Continuation;
+import io.fenceq.core.proto.CorrectionRecord;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ReceivedSignal;
@@ -258,13 +260,9 @@ public final class TaskLifecycle implements DeadlineHandler {
         record.unconfirmedAttemptCount = 0;
         record.isUnconfirmed = false;
         record.runAt = 0;
-        task.body = TaskBody.newBuilder()
-                .setPayload(step.getPayload())
-                .putAllHeaders(step.getHeadersMap())
-                .build()
-                .toByteArray();
-        record.bodyBytes = task.body.length;
-        detachBody(task);
+        record.corrections = null;
+        replaceBody(task, TaskBody.newBuilder().setPayload(step.getPayload()).putAllHeaders(step.getHeadersMap()));
+
         record.signals =
                 SignalRecords.beginStep(record.signals, step.getAwaitSignal().getName());
         long delayMillis = SignalRecords.isAwaiting(record.signals)
@@ -369,6 +367,25 @@ public final class TaskLifecycle implements DeadlineHandler {
         events.addEvent(
                 task, TaskEvents.createEvent(TaskEvent.Type.RETRIED, reason).setActor(actor));
         makeRunnable(task, 0);
+    }
+
+    /** Retries a blocked task with another payload. Its content digest stays, so a repeat of its enqueue is still a duplicate. */
+    public void correctTask(Operation operation, TaskRow task, ByteString payload, String reason, String actor) {
+        operation.requireBody(task);
+        if (!requireKey(operation, task)) return;
+        TaskBody body = RowValues.parseValue(TaskBody.parser(), requireNonNull(task.body));
+        // An unchanged payload must not give a payment a second idempotency key.
+        if (!body.getPayload().equals(payload)) {
+            task.record.corrections = CorrectionRecord.newBuilder()
+                    .setCount(task.record.getCorrectionCount() + 1)
+                    .setEntryId(task.record.getEntryId())
+                    .build();
+            replaceBody(task, body.toBuilder().setPayload(payload));
+            events.addEvent(
+                    task,
+                    TaskEvents.createEvent(TaskEvent.Type.CORRECTED, reason).setActor(actor));
+        }
+        retryTask(operation, task, reason, actor);
     }
 
     /** The caller has called {@link #requireKeyRelease}, or has already cancelled every successor. */
@@ -500,6 +517,12 @@ public final class TaskLifecycle implements DeadlineHandler {
             if (key != null) setCurrent(key, task);
             makeRunnable(task, dueMillis);
         }
+    }
+
+    private void replaceBody(TaskRow task, TaskBody.Builder body) {
+        task.body = body.build().toByteArray();
+        task.record.bodyBytes = task.body.length;
+        detachBody(task);
     }
 
     /** Stores the task's new body under an ID of its own, because its task ID has another body or does not exist yet. */

@@ -7,10 +7,10 @@ import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.TaskStates;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 
 /** Reports the state, history and result of one task key, at once or when the task has finished. */
@@ -30,7 +30,7 @@ final class GetTaskOperation extends TaskKeyOperation {
             failAfterCommit(ErrorCode.TASK_KEY_CONFLICT, "taskKey=" + taskKey + " has another contentDigest");
             return;
         }
-        boolean isFinished = task.isRetired() || task.getState() == TaskState.DEAD_LETTERED;
+        boolean isFinished = TaskStates.FINISHED.contains(task.getState());
         if (query.getWaitMillis() > 0 && !isFinished && WaitingRequests.trySuspend(shard, call, task.digest)) return;
         if (query.hasContentDigest()) {
             // The caller may lack the action "read", so it learns only what a duplicate enqueue would tell it.

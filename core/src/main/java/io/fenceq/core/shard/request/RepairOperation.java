@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
-/** An operator's retry, cancellation, redrive or rescheduling of one task. */
+/** An operator's retry, correction, cancellation, redrive or rescheduling of one task. */
 final class RepairOperation extends TaskKeyOperation {
     private static final int MAX_CANCELLED_SUCCESSORS = 1_000;
 
@@ -72,9 +72,12 @@ final class RepairOperation extends TaskKeyOperation {
         }
 
         switch (repair.getAction()) {
-            case RETRY ->
-                shard.lifecycle.retryTask(
-                        this, task, repair.getReason(), request.getCaller().getName());
+            case RETRY -> {
+                String actor = request.getCaller().getName();
+                if (repair.hasPayload())
+                    shard.lifecycle.correctTask(this, task, repair.getPayload(), repair.getReason(), actor);
+                else shard.lifecycle.retryTask(this, task, repair.getReason(), actor);
+            }
             case REDRIVE ->
                 shard.lifecycle.redriveTask(
                         this, task, repair.getReason(), request.getCaller().getName());
@@ -135,6 +138,7 @@ final class RepairOperation extends TaskKeyOperation {
         if (task.hasLostStep() && repair.getAction() != RepairAction.CANCEL) {
             return "the store has lost its next step; enqueue what remains to be done, and cancel it";
         }
+        if (repair.hasPayload() && state != TaskState.BLOCKED) return "only a blocked task can get another payload";
         return switch (repair.getAction()) {
             case RETRY ->
                 state == TaskState.BLOCKED || task.awaitsRetry()

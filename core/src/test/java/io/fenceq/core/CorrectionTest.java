@@ -1,0 +1,86 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.fenceq.core.access.Action;
+import io.fenceq.core.access.Principal;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.TaskEvent;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CorrectionTest {
+    private final SingleBroker broker = new SingleBroker();
+    private LeasedTask original;
+
+    @BeforeEach
+    void blockTask() {
+        broker.createQueue("payouts", "");
+        broker.call(
+                "enqueue_task {queue: 'payouts' ordering_key: 'account' task_key: 'a' payload: 'payload of a' headers {key: 'bank' value: 'b'}}");
+        broker.enqueueTasks("payouts", "account", "b");
+        original = broker.leaseTask("a");
+        broker.failTask(original, "permanent: true");
+    }
+
+    @Test
+    void correctedTaskKeepsItsPositionAndGetsANewIdempotencyKey() {
+        broker.restart();
+        broker.call(createCorrection("right"));
+        broker.assertFails(ErrorCode.TASK_STATE_CONFLICT, createCorrection("other"));
+        broker.restart();
+        broker.enqueueTasks("payouts", "account", "a");
+        broker.assertFails(
+                ErrorCode.TASK_KEY_CONFLICT,
+                "enqueue_task {queue: 'payouts' ordering_key: 'account' task_key: 'a' payload: 'right'}");
+        LeasedTask corrected = broker.leaseTask("a");
+        assertEquals("right", corrected.getPayload().toStringUtf8());
+        assertEquals(original.getHeadersMap(), corrected.getHeadersMap());
+        assertEquals(original.getTaskId(), corrected.getTaskId());
+        // Downstream systems store these keys, and sdk-typescript/test/task.test.js has the same ones.
+        assertEquals("b9b0c880c35b4cad40a8bade3e9dd9aebbfc8d9a1faa6fd8daa92e80f48c9313", original.getIdempotencyKey());
+        assertEquals("4753a8f43d0844fd3ff27554a9187aa898479e6000e4322f429b09be752d11a0", corrected.getIdempotencyKey());
+        TaskEvent event = broker.getTask("payouts", "a").getHistory(3);
+        assertEquals("CORRECTED IBAN corrected", event.getType() + " " + event.getDetail());
+        broker.completeTask(corrected);
+        assertEquals(List.of("b"), broker.drainTasks());
+    }
+
+    @Test
+    void unchangedPayloadKeepsTheIdempotencyKey() {
+        broker.call(createCorrection("payload of a"));
+        assertEquals(original.getIdempotencyKey(), broker.leaseTask("a").getIdempotencyKey());
+    }
+
+    @Test
+    void nextStepHasNoCorrection() {
+        broker.call(createCorrection("right"));
+        broker.call("complete_task {receipt: '" + broker.leaseTask("a").getReceipt()
+                + "' next_step {queue: 'payouts' payload: ''}}");
+        assertFalse(broker.leaseTasks().get(0).hasCorrectionCount());
+    }
+
+    @Test
+    void refusesOtherActionsLargePayloadsAndTokensThatCannotProduce() {
+        broker.assertFails(ErrorCode.INVALID_ARGUMENT, createCorrection("right").replace("RETRY", "REDRIVE"));
+        broker.assertFails(ErrorCode.PAYLOAD_TOO_LARGE, createCorrection("x".repeat((1 << 20) + 1)));
+        broker.setPrincipal(new Principal("operator", "ID", Set.of(Action.ADMINISTER), List.of("*")));
+        broker.assertFails(ErrorCode.PERMISSION_DENIED, createCorrection("right"));
+        broker.setPrincipal(
+                new Principal("operator", "ID", Set.of(Action.ADMINISTER, Action.PRODUCE), List.of("payouts")));
+        assertEquals(
+                1,
+                broker.call(createCorrection("x".repeat(1 << 20)))
+                        .getRepairTask()
+                        .getCorrectionCount());
+    }
+
+    private static String createCorrection(String payload) {
+        return "repair_task {queue: 'payouts' task_key: 'a' action: RETRY reason: 'IBAN corrected' payload: '" + payload
+                + "'}";
+    }
+}

@@ -574,7 +574,94 @@ The servers sent 10.2 segments per task; 100 brokers of 0.4.0, on other machines
 - **The zone's return cost more than its loss.** Its brokers joined within 3 s, but 17 of them found the leaders of their last replica set only after 5 to 7 s, as did one store node its peer.
   A joining broker takes shards without having reached their group, and reports that only after 3 s. That fits the wait of 7 s, but it was not traced.
 
-## 1,000 machines with namespaces
+## 909 brokers on 500 machines
 
 **Question.** Do about 950 brokers on separate machines carry `reference` at 30,000 tasks/s, survive the whole script of faults and lose no task? Where does the time go?
 One machine holds 160 real brokers, the simulation has no cost of CPU time or connections, and 125 machines have passed, so only the full size can answer that.
+
+**Setup.** The pool refused more than 500 machines, so **no run of this release has had 1,000.** Instead, 453 machines of 2 cores ran two brokers each, and three of 6 cores ran one, for the catalog.
+24 store nodes of 8 cores formed 8 replica sets with 0.5% timeouts, and 20 generators had 4 cores each. Servers were in three zones, and the generators in a fourth. The build was d36276ff before its last rebase, with a class archive and
+otherwise default settings. It took 638 core-hours. The runs are single and consecutive. Each ended with the check for lost tasks, and **none had a violation or a failed enqueue.**
+
+| Run | Tasks/s | Tasks | Dispatch p50 (ms) | p99 | p99.9 | Longest wait (s) | Send lag p99 (ms) |
+|---|---|---|---|---|---|---|---|
+| Cold, 20 s measured | 6,000 | 0.1 million | 18 | 128 | 309 | 1.2 | 9 |
+| Healthy, 60 s | 29,992 | 2.7 million | 12 | 161 | 423 | 1.0 | 10 |
+| Faults, 220 s | 29,979 | 7.2 million | 17 | 691 | 5,214 | 11.5 | 12 |
+| Healthy, 40 s | 30,038 | 1.8 million | 15 | 229 | 825 | 2.4 | 10 |
+| 400 brokers restarted and 40 paused for 5 s, in 300 s | 29,979 | 9.6 million | 14 | 154 | 841 | 6.2 | 7 |
+| Faults, with the [fixes below](#what-the-run-showed): 13 generators; 7 generators | 19,493; 10,522 | 6.9 million | 16; 15 | 301; 326 | 2,798; 2,687 | 7.5 | 7; 6 |
+
+The faults were: 46 brokers killed for 10 s, 46 paused for 10 s, each node of replica set 0 killed for 5 s in turn, and a zone cut off for 30 s. That zone had 303 brokers, 8 store nodes, the membership's leader and
+the catalog. The last run began seconds after a restart of all brokers, and seven generators missed its start and began 27 s later. Its zone was cut off 6 s earlier.
+
+**Answer.** The rate and the guarantees hold. The healthy p99 misses 100 ms. The p99 during the restarts was below that of both healthy runs, so their effect on it is less than the variation between runs.
+A restarted broker was ready 4.6 s after SIGTERM at the median, 6.6 s at the 90th percentile and 10.6 s at most.
+
+### Where the time goes
+
+Times are from the event, for the first run with faults and, in parentheses, the second. A broker's times are those of the membership's log. A generator has *recovered* after its last second with a p99 above 500 ms.
+The shortest round trip was 1.4 ms, and the mean fsync 0.7 ms. The test network needed 2 to 4 s to apply or end a partition, which the zone's rows include.
+
+| Phase | Limit, and how it is counted | Half | 90% | Last | Why the last were last |
+|---|---|---|---|---|---|
+| A task's dispatch, healthy | 3.5 ms: two round trips and an fsync | 12 ms | 1% above 161 ms | 1.0 s | Slower machines. 18 generators had a p99 of 32 to 100 ms. The other two, with 326 and 482 ms, lost the most CPU time to steal: 1.8 and 2.0 of 4 cores. |
+| Start: 906 brokers listen | Not counted | 7.1 s | 8.7 s | 16.3 s | Slower machines; see the next row |
+| Join: 909 brokers are members | The row above, and a few round trips | 9.2 s | 10.9 s | 18.4 s | The machines of the last tenth had a median steal of 0.20 cores, and the others 0.03. Large brokers also warm up for 10 s. |
+| Every machine's first broker sees all members and owns its shards | 18.4 s: the last join | 18.9 s | 19.4 s | 22.5 s | Waiting for the last join. Views are 0.45 s apart, and samples 1.1 s. |
+| Killed brokers are removed | 1 ms: the connection's reset | 0.1 s (0.1) | 0.2 s (0.2) | 0.5 s (0.4) | Slower machines, on which the kill itself is late: 0.67 cores of steal against 0.08 |
+| ... and the generators have recovered | 0.1 s: a takeover | 1 s (2) | 3 s (3) | 5 s (10) | Not traced |
+| They are started again, and are members | About 3.7 s: a median start in the rolling restart | 5.7 s (5.0) | 7.6 s (6.3) | 8.3 s (8.0) | Two JVMs start on two cores. |
+| ... and the generators have recovered | No stall | 8 s (9) | 14 s (12) | 15 s (14) | Probably cold code: brokers below 4 cores do not warm up. The longest wait was 5.3 s (6.0). |
+| Paused brokers are removed | 1.2 s: three heartbeats of 0.4 s | 2.3 s (2.2) | 2.4 s (2.4) | 2.4 s (2.4) | All wait for the long timeout of 2.4 s. |
+| ... and the generators have recovered | The row above, and a takeover | 3 s (3) | 4 s (4) | 5 s (5) | Not traced |
+| They resume, and are members | A few round trips | 0.1 s (0.1) | 0.2 s (0.2) | 0.5 s (0.3) | No tail |
+| The membership's leader is killed, and another serves | A round trip and an fsync | 0.3 s (0.4) | | | One event. The longest wait during the three kills was 4.9 s (1.2). |
+| The zone's brokers are removed | 1.2 s, after the network's delay | 7.9 s (5.1) | 7.9 s (5.3) | 7.9 s (5.3) | All wait for the new leader. They had been silent for 4.4 to 4.7 s (2.4). |
+| ... and the generators have recovered | The row above, and a takeover | 13 s (9) | 16 s (11) | 22 s (11) | More work: the backlog. Completions fell to 15,101/s (19,297), and then rose to 48,272/s in the first run. |
+| The zone returns, and its brokers are members | A reconnection, after the network's delay | 4.8 s (4.5) | 5.8 s (5.0) | 6.3 s (5.8) | Slower machines: 0.37 cores of steal against 0.13 |
+| ... and the generators have recovered | No stall | 12 s (12) | 12 s (14) | 25 s (19) | Shards and leaders return. The longest wait was 2.9 s (4.3). |
+
+The next table has the mean shares of the machines' cores in percent, from `/proc`. *Computing* is the nodes' user time. *Sending* is their system time, which includes writes to the disk on store nodes. *Other* is
+the test network's tunnels, the kernel's interrupts and the recording. The start's shares do not add up, because the process's times include steal.
+
+| Phase and machines | Computing | Sending | Other | Waiting for the disk | Waiting for a CPU (steal) | Idle |
+|---|---|---|---|---|---|---|
+| Healthy: brokers | 8 | 2 | 12 | 0 | 9, and up to 50 | 69 |
+| Healthy: store nodes | 4 | 6 | 18 | 11 | 13, and up to 26 | 47 |
+| Healthy: generators | 27, with sending and other | | | 0 | 18, and up to 50 | 55 |
+| Start, until half are members: brokers | 26 | 65, probably the page faults of two heaps of 2 GiB | | 0 | 4 | 12 |
+| 3 to 12 s after the zone's cut: the other brokers | 22 | 6 | 22 | 0 | 15 | 35 |
+
+So the machines mostly wait. An enqueue took 9.0 ms at its broker on average, and a store write 7.8 ms, of which two round trips and an fsync explain 3.5 ms. Only 0.09 reads per task remain, beside 1.7 writes.
+98% of the stack samples of running brokers' threads were in `epoll_wait`. **What stands in the way of twice the limit** is the time that packets and threads wait for a CPU on shared machines: a write passes
+four tunnel processes in each direction, and other work and steal took twice the product's CPU time on brokers, and three times on store nodes. A run on dedicated machines would show what remains.
+
+Per task, brokers sent 2.5 TCP segments to clients, 3.5 to brokers and 3.9 to the store, store nodes 6.4 and generators 2.9, all with acknowledgments, probes and heartbeats. The servers' 16.4 compare with
+10.2 on 81 brokers, and 25.6 on 400 brokers of 0.4.0. There were 73,474 connections between brokers, including those of the probes, which is 9% of a full mesh. No broker expired before the first fault.
+
+### Changes before the run
+
+Their gains were not isolated on the cluster.
+
+| Change | Why |
+|---|---|
+| Placement is weighted by cores, and the catalog goes to a largest broker | Every gateway has a link to the catalog. Owner threads as the weight would not tell 1 core from 3. A processor's speed still does not count. |
+| A gateway reads routes ahead from the namespace that it missed | A scan from the first name reads 157 pages for a producer that needs 8. |
+| A joining broker waits up to 10 s for the leaders of all store groups | The suspected cause of the 7 s after the zone's return on 125 machines |
+| Generators divide the samples of watermarks | Twenty sent 1,000 a second instead of the workload's 50. |
+| Brokers that do not serve are no witnesses, and a poll's new pool reuses the poll's look-up | The expected failure of `ManyBrokersScenarioTest`. **Wrong guess:** that its packets were the poll's. Reusing the look-up gave 24 instead of 25 per broker; 271 of the remaining 579 closed the links of witnesses from the cold start. |
+
+### What the run showed
+
+| Finding | Change | Before | After |
+|---|---|---|---|
+| A new leader of the membership rarely has the digest of the last view, so it encoded a whole view for each broker. **Wrong guess:** that this would take 50 ms. After the zone's cut, the registry evidently took the stall for a pause, and waited another 2.4 s. | Each update is encoded once, and compressed from 1 KiB. | The median generator's p99 was 855 ms in the second after a transfer of that leadership. The zone's brokers were removed after 4.4 to 4.7 s of silence. | 149 ms; 2.4 s |
+| A broker kept its near groups only if all were gone. With zones and 8 replica sets, one store node's restart changed the state of 303 brokers, and the claims of about 38. | It keeps them per replica set. | 1,477 takeovers in a minute of killed store nodes | 68; a healthy minute had 34 |
+| About 5.5 minutes after its start, nearly every broker's compiler spent over 10 s on one lambda of `SlownessDetector`, at the same time as the kills of store nodes. | `SignalWindow.getPeakValue` uses no stream. | Six idle brokers on one machine had compiled for 14.4 to 15.8 s each after 8 minutes. | 8.2 to 10.0 s. The second run with faults was too short to show it. |
+
+The first two were measured together and once. The zone's return was worse in the second run, with a median p99 of up to 2.0 s instead of 1.0 s. Three of the store nodes that took their leadership back then lost 3 to 5
+of 8 cores to steal, but that is not shown to be the cause.
+
+**Not built.** Relaying views through the store's nodes would divide the leader's bytes, as compression does, and would add an order between views and confirmations to maintain. It would gain up to
+0.45 s between views. An incremental placement would save 0.5 ms per view at two views a second; the membership was innermost in about 0.2% of the stack samples of the brokers.

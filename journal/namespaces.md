@@ -70,6 +70,8 @@ The gains of the namespaces, of direct routing to over 32 owners and of the fast
 | Row | Options of `simulate cost --workload workloads/reference.json` |
 |---|---|
 | Busy | `--set queues.zipfExponent=0 --set queues.count=8000 --set workers.handlerMeanMillis=700 --set keys.hotFraction=0 --warmup-seconds 6 --seconds 2` |
-| One after another; `*`; random shards | `--names sequential`, `wildcard` or `flat`, with `--warmup-seconds 6 --seconds 1`; a warm-up of 4 s if busy |
+| One after another; `*`; one namespace; random shards | `--names sequential`, `wildcard`, `single` or `flat`, with `--warmup-seconds 6 --seconds 1`; a warm-up of 4 s if busy |
 | Shared group | `--workload workloads/shared-group.json --seconds 1`. Most of its frames are first enqueues to a queue, because all 40,000 are equally busy. |
 | Lists | `--names lists --set workers.poolCount=200 --set queues.zipfExponent=0 --warmup-seconds 6 --seconds 1` |
+
+One namespace for all pools costs as much as random shards, and does not level off either. Its run on 1,000 brokers did not end within 15 minutes.

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
+import io.fenceq.store.raft.consensus.common.Threads;
 import io.fenceq.store.raft.consensus.election.Leadership;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import java.nio.ByteBuffer;
@@ -14,6 +15,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -37,7 +41,7 @@ public final class ProposalBatcher<R> {
     /** A larger command gets an entry of its own. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
-    /** Bounds the buffer of an {@link EntryReader}, and the time for which one entry occupies the event loop. */
+    /** Bounds the buffer of an {@link EntryReader}. */
     private static final int MAX_COMPRESSED_BYTES = 4 * MAX_ENTRY_BYTES;
 
     private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -52,6 +56,12 @@ public final class ProposalBatcher<R> {
     private final Queue<Proposal<R>> waitingProposals = new ArrayDeque<>();
     private final EntryInterval interval;
     private final ReplicatedStateMachine<R> stateMachine;
+
+    /** At a high throughput the event loop is a group's limit, and compression would be a quarter of its work. The thread ends when it is idle. */
+    private final Executor encoderThread = new ThreadPoolExecutor(
+            0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Threads.createFactory("raft-encoder"));
+
+    private int encodingCount;
     private boolean isAppendQueued;
     private boolean isTimerRunning;
     private long waitingBytes;
@@ -152,17 +162,34 @@ public final class ProposalBatcher<R> {
         nextEntryNanos = nowNanos + interval.recordEntry(entryBytes, nowNanos);
         boolean shouldCompress = entryBytes <= MAX_COMPRESSED_BYTES
                 && (interval.isThroughputHigh() || context.tuning().compressesAlways());
-        byte[] compressed = shouldCompress
-                ? EntryCompressor.compressCommands(batch.commands, entryBytes, stateMachine::findRecords)
-                : null;
-        ByteBuffer entry =
-                compressed != null ? ByteBuffer.wrap(compressed) : concatenateCommands(batch.commands, entryBytes);
-        appender.accept(new Task(entry, batch, leadership.getTerm()));
+        long term = leadership.getTerm();
+        if (!shouldCompress && encodingCount == 0) {
+            appender.accept(new Task(encodeEntry(batch, /* shouldCompress= */ false), batch, term));
+            return;
+        }
+        // An entry that is not compressed must not overtake the others.
+        encodingCount++;
+        encoderThread.execute(() -> {
+            try {
+                Task task = new Task(encodeEntry(batch, shouldCompress), batch, term);
+                context.runLater(() -> {
+                    encodingCount--;
+                    appender.accept(task);
+                });
+            } catch (RuntimeException | Error e) {
+                context.onFatalError().accept(e);
+            }
+        });
     }
 
-    private static ByteBuffer concatenateCommands(List<ByteBuffer> commands, int entryBytes) {
-        ByteBuffer entry = ByteBuffer.allocate(entryBytes).put(COMMANDS_ENTRY);
-        for (ByteBuffer command : commands) entry.putInt(command.remaining()).put(command.duplicate());
+    private ByteBuffer encodeEntry(Batch batch, boolean shouldCompress) {
+        byte[] compressed = shouldCompress
+                ? EntryCompressor.compressCommands(batch.commands, batch.entryBytes, stateMachine::findRecords)
+                : null;
+        if (compressed != null) return ByteBuffer.wrap(compressed);
+        ByteBuffer entry = ByteBuffer.allocate(batch.entryBytes).put(COMMANDS_ENTRY);
+        for (ByteBuffer command : batch.commands)
+            entry.putInt(command.remaining()).put(command.duplicate());
         return entry.flip();
     }
 

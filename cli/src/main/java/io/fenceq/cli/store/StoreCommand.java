@@ -191,6 +191,7 @@ public final class StoreCommand implements Callable<Integer> {
                 .setLeaderZones(leaderZones)
                 .setKeptWhenSlow(node.isKeptWhenSlow)
                 .setSingleReplica(isSingleReplica)
+                .setOwnsHeap(true)
                 .setShardCount(shardCount)
                 .setGroupCount(groupCount)
                 .setReplicaSet(ReplicaSet.parseText(replicaSet))

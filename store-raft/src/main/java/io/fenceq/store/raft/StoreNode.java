@@ -159,6 +159,7 @@ public final class StoreNode implements AutoCloseable {
         }
         StorageResources storage =
                 addResource(new StorageResources(options.memoryBudgetBytes(), options.cacheBytes(), groupCount, path));
+        if (options.ownsHeap()) storage.allocateAllBuffers();
         List<GroupStateMachine> states = new ArrayList<>();
         for (int group = 0; group < groupCount; group++) {
             states.add(addResource(

@@ -26,6 +26,7 @@ import java.util.TreeMap;
  * @param diskQuotaBytes the data directory's share of its disk, or {@link #NO_DISK_QUOTA}
  * @param isKeptWhenSlow whether the node keeps its leadership although it is slower than the others
  * @param isSingleReplica whether a one-node store refuses other replicas, and in return starts from a copy without an operator
+ * @param ownsHeap whether the node is alone in its JVM, so that it may fill the heap and collect it at its start
  */
 public record StoreNodeOptions(
         Path dataDirectory,
@@ -42,7 +43,8 @@ public record StoreNodeOptions(
         long diskQuotaBytes,
         WriteTimeouts writeTimeouts,
         boolean isKeptWhenSlow,
-        boolean isSingleReplica) {
+        boolean isSingleReplica,
+        boolean ownsHeap) {
     public static final int DEFAULT_SHARD_COUNT = 1024;
 
     /** The count of an existing cluster, and for a new one a group per host. See journal/locality.md. */
@@ -97,6 +99,7 @@ public record StoreNodeOptions(
         private WriteTimeouts writeTimeouts = WriteTimeouts.NONE;
         private boolean isKeptWhenSlow;
         private boolean isSingleReplica;
+        private boolean ownsHeap;
 
         private Builder(Path dataDirectory, String nodeName, Map<String, String> addressByNodeName) {
             this.dataDirectory = dataDirectory;
@@ -166,6 +169,11 @@ public record StoreNodeOptions(
             return this;
         }
 
+        public Builder setOwnsHeap(boolean ownsHeap) {
+            this.ownsHeap = ownsHeap;
+            return this;
+        }
+
         public StoreNodeOptions build() {
             return new StoreNodeOptions(
                     dataDirectory,
@@ -182,7 +190,8 @@ public record StoreNodeOptions(
                     diskQuotaBytes,
                     writeTimeouts,
                     isKeptWhenSlow,
-                    isSingleReplica);
+                    isSingleReplica,
+                    ownsHeap);
         }
     }
 

@@ -286,6 +286,7 @@ final class GroupState implements AutoCloseable {
             compactor.cancelCompactions();
             database.cancelBackgroundWork();
         });
+        queue.returnBuffers();
         compactor.close();
         database.close();
     }

@@ -81,6 +81,7 @@ final class MutationBuffer {
         Arrays.fill(slots, 0);
         for (int chain = 0; chain < chainHeads.length(); chain++) chainHeads.setPlain(chain, 0);
         scanIndex = new ScanIndex(this);
+        firstPosition = 0;
         byteCount = 0;
         mutationCount = 0;
         return this;

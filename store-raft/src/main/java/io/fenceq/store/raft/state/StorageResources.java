@@ -7,6 +7,8 @@ import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.rocksdb.Cache;
@@ -44,6 +46,8 @@ public final class StorageResources implements AutoCloseable {
 
     private final ExecutorService lookupThreads = Executors.newFixedThreadPool(
             LOOKUP_THREAD_COUNT, new DefaultThreadFactory("store-lookup", /* daemon= */ true));
+    private final Queue<MutationBuffer> unusedBuffers = new ConcurrentLinkedQueue<>();
+    private final int groupCount;
     private final int maxBufferCount;
     private final long groupBudgetBytes;
     private final long groupFilterBytes;
@@ -69,6 +73,7 @@ public final class StorageResources implements AutoCloseable {
             throw new IllegalArgumentException("the memory budget must be at least " + MIN_BUDGET_BYTES_PER_GROUP
                     + " bytes per group: memoryBudgetBytes=" + memoryBudgetBytes + ", groupCount=" + groupCount);
         }
+        this.groupCount = groupCount;
         NativeLibraryLoader.getInstance()
                 .loadLibrary(Files.createDirectories(dataDirectory).toString());
         RocksDB.loadLibrary();
@@ -100,6 +105,29 @@ public final class StorageResources implements AutoCloseable {
         long memtableBytes = memoryBudgetBytes / 16 * 3;
         memtableCharges = new LRUCache(memtableBytes);
         memtableBudget = new WriteBufferManager(memtableBytes, memtableCharges);
+    }
+
+    /**
+     * Allocates the buffers of all groups, and moves them to the old generation. A young collection would otherwise copy each new
+     * one, which stops all replicas at once for up to hundreds of milliseconds, just when the load rises.
+     */
+    public void allocateAllBuffers() {
+        for (int round = 0; round < maxBufferCount; round++) {
+            for (int group = 0; group < groupCount; group++) unusedBuffers.add(new MutationBuffer(getBufferBytes()));
+            // After a young collection of all buffers, the collector would expect as much again, and do full ones for a while.
+            System.gc();
+        }
+    }
+
+    /** Returns an empty buffer. */
+    MutationBuffer takeBuffer() {
+        MutationBuffer buffer = unusedBuffers.poll();
+        return buffer != null ? buffer : new MutationBuffer(getBufferBytes());
+    }
+
+    /** No thread may still use {@code buffer}. */
+    void returnBuffer(MutationBuffer buffer) {
+        unusedBuffers.add(buffer.recycle(getBufferBytes()));
     }
 
     /** Returns the capacity for encoded mutations of each {@link MutationBuffer}. */

@@ -6,10 +6,12 @@ import io.fenceq.store.raft.consensus.StatePosition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -32,8 +34,7 @@ import org.rocksdb.RocksDBException;
 final class WriteBehindQueue {
     private static final Duration WRITE_DELAY = Duration.ofSeconds(3);
 
-    private final int bufferBytes;
-    private final int maxBufferCount;
+    private final StorageResources resources;
     private final BackgroundTasks tasks;
     private final Executor writerThread;
     private final ReadBarrier reads;
@@ -83,13 +84,12 @@ final class WriteBehindQueue {
         this.reads = reads;
         this.positionSupplier = positionSupplier;
         this.onMetadataWritten = onMetadataWritten;
-        bufferBytes = resources.getBufferBytes();
-        maxBufferCount = resources.getMaxBufferCount();
+        this.resources = resources;
         writer = new NetEffectWriter(database);
         this.consistentIndex = consistentIndex;
         horizon = new Horizon(0, 0);
-        activeBuffer = new MutationBuffer(bufferBytes);
-        spareBuffer = CompletableFuture.completedFuture(new MutationBuffer(bufferBytes));
+        activeBuffer = resources.takeBuffer();
+        spareBuffer = CompletableFuture.completedFuture(resources.takeBuffer());
         readableBuffers = new AtomicReference<>(List.of(activeBuffer));
     }
 
@@ -191,17 +191,25 @@ final class WriteBehindQueue {
         spareBuffer = tasks.callTask(writerThread, () -> prepareSpareBuffer(currentHorizon));
     }
 
-    /** Reuses the oldest buffer if it is written or there are {@link #maxBufferCount}, and otherwise allocates one. */
+    /** Lets the group's next state use the buffers. No thread may use this queue during or after the call. */
+    void returnBuffers() {
+        // After a failed switch, the spare buffer is also the active one.
+        Set<MutationBuffer> buffers = new HashSet<>(getReadableBuffers());
+        if (hasSpareBuffer() && !spareBuffer.isCompletedExceptionally()) buffers.add(spareBuffer.join());
+        buffers.forEach(resources::returnBuffer);
+    }
+
+    /** Reuses the oldest buffer if it is written or no more are allowed, and otherwise takes another. */
     private MutationBuffer prepareSpareBuffer(Horizon currentHorizon) throws RocksDBException, IOException {
         List<MutationBuffer> current = getReadableBuffers();
         MutationBuffer oldest = current.get(current.size() - 1);
         while (hasQueuedRange(oldest)) {
-            if (current.size() < maxBufferCount) return new MutationBuffer(bufferBytes);
+            if (current.size() < resources.getMaxBufferCount()) return resources.takeBuffer();
             writeOldestRange(currentHorizon);
         }
         updateReadableBuffers(buffers -> buffers.subList(0, buffers.size() - 1));
         reads.waitForRunningReads();
-        return oldest.recycle(bufferBytes);
+        return oldest.recycle(resources.getBufferBytes());
     }
 
     /** Compares positions, because a range may refer to a buffer that a larger copy has replaced. */

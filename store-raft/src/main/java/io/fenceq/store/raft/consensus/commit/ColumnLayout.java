@@ -40,6 +40,9 @@ final class ColumnLayout {
     private final int[] words;
     private final int[] longColumns;
 
+    /** For each of the words, the mask of its column, and the template's other bytes. */
+    private final long[] masksAndConstants;
+
     private ColumnLayout(byte[] template, int[] bounds) {
         this.template = template;
         this.bounds = bounds;
@@ -60,6 +63,11 @@ final class ColumnLayout {
         packedLength = byteCount;
         words = wordBuilder.build().toArray();
         longColumns = longColumnBuilder.build().toArray();
+        masksAndConstants = new long[words.length];
+        for (int i = 0; i < words.length; i += 2) {
+            masksAndConstants[i] = -1L >>> (Long.SIZE - Byte.SIZE * words[i + 1]);
+            masksAndConstants[i + 1] = (long) WORD.get(template, words[i]) & ~masksAndConstants[i];
+        }
     }
 
     /** {@code record} has padding. {@code differences} is 0 at the offsets at which all records equal it, and is null for a single record. */
@@ -116,11 +124,10 @@ final class ColumnLayout {
         System.arraycopy(template, 0, target, recordOffset, recordLength);
         int offset = packedOffset;
         int[] pairs = words;
+        long[] masks = masksAndConstants;
         for (int i = 0; i < pairs.length; i += 2) {
             // The rest of the word may overwrite the start of a later column, which follows.
-            long mask = -1L >>> (Long.SIZE - Byte.SIZE * pairs[i + 1]);
-            long word = ((long) WORD.get(source, offset) & mask) | ((long) WORD.get(template, pairs[i]) & ~mask);
-            WORD.set(target, recordOffset + pairs[i], word);
+            WORD.set(target, recordOffset + pairs[i], ((long) WORD.get(source, offset) & masks[i]) | masks[i + 1]);
             offset += pairs[i + 1];
         }
         for (int i = 0; i < longColumns.length; i += 2) {

@@ -32,7 +32,7 @@ class FairnessScenarioTest {
         if (event == Event.TAKEOVER) scenario.crashOwner();
         if (event == Event.EVICTION) {
             // The next partition of a pool stays in memory until the pool has closed.
-            scenario.scheduler.runFor(15 * SECOND);
+            scenario.scheduler.runFor(310 * SECOND);
             for (int index = 0; index < 10; index++) scenario.createQueueWithTasks("other" + index, 1);
             scenario.scheduler.runFor(SECOND);
         }

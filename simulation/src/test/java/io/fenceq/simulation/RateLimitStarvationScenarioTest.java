@@ -1,5 +1,9 @@
 package io.fenceq.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.function.Executable;
+import io.fenceq.store.testing.KnownIssue;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -73,7 +77,7 @@ class RateLimitStarvationScenarioTest {
     }
 
     @ParameterizedTest(name = "rate={0}, isStream={1}")
-    @CsvSource({"1, true", "0.05, true"})
+    @CsvSource({"1, true", "1, false", "0.05, true"})
     void getsPermitsAlthoughItsWorkerIsBusyForOver30Seconds(double rate, boolean isStream) {
         scenario = new Scenario(1, 3);
         createQueuesOfOneLimit(rate, 0);
@@ -83,6 +87,20 @@ class RateLimitStarvationScenarioTest {
         scenario.scheduler.runFor(16 * handlerNanos);
 
         assertTrue(handledQueues.contains(REFUNDS), handledQueues::toString);
+    }
+
+    @ParameterizedTest(name = "handlerMillis={0}")
+    @ValueSource(ints = {15_000, 320_000})
+    void servesEveryQueueOfRarePolls(int handlerMillis) {
+        scenario = new Scenario(1, 1);
+        createQueue(REFUNDS, 1, QueueSettings.newBuilder(), 10);
+        startBusyWorker(handlerMillis, /* isStream= */ false);
+
+        scenario.scheduler.runFor(3 * handlerNanos);
+
+        Executable check = () -> assertEquals(2, handledQueues.elementSet().size(), "a queue starves");
+        if (handlerMillis > 300_000) KnownIssue.expectFailure("a queue starves", check);
+        else assertDoesNotThrow(check);
     }
 
     @Test

@@ -4,7 +4,6 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.protocol.Enqueues;
-import java.util.ArrayDeque;
 
 /** The waiting enqueues of one queue. It decides whether they are bulk work, and how long they may wait. */
 final class EnqueueFlow extends Flow {
@@ -26,7 +25,7 @@ final class EnqueueFlow extends Flow {
     /** Follows {@link #shouldBeBulk}. Maintained by WorkScheduler. */
     boolean isBulk;
 
-    private final ArrayDeque<Enqueue> enqueues = new ArrayDeque<>(2);
+    private final WaitingEnqueues enqueues = new WaitingEnqueues();
     private int waitingCost;
 
     // Copies from the first enqueue, so that a check of the flow reads no other object.
@@ -78,7 +77,7 @@ final class EnqueueFlow extends Flow {
     }
 
     Enqueue getFirst() {
-        return enqueues.element();
+        return enqueues.getFirst();
     }
 
     Iterable<Enqueue> getEnqueues() {
@@ -93,7 +92,7 @@ final class EnqueueFlow extends Flow {
     }
 
     Enqueue removeFirst() {
-        Enqueue enqueue = enqueues.remove();
+        Enqueue enqueue = enqueues.removeFirst();
         waitingCost -= enqueue.cost;
         if (!isEmpty()) setFirst(getFirst());
         return enqueue;

@@ -102,7 +102,7 @@ public final class WorkScheduler {
         pacingTimer = context.timers.create(this::startWaitingWork);
     }
 
-    /** Passes {@code call} to {@code target}, now or later, or refuses it. The enqueues of a queue start in order. */
+    /** Passes {@code call} to {@code target}, now or later, or refuses it. See {@link WaitingEnqueues} for the order within a queue. */
     public void submitEnqueue(ShardCall call, EnqueueTarget target) {
         long nowNanos = context.getNanos();
         var enqueue = new Enqueue(call, target, nowNanos);

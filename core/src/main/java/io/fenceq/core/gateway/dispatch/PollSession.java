@@ -104,6 +104,10 @@ final class PollSession extends Session {
         probes.sendProbes();
     }
 
+    boolean hasTasks() {
+        return !tasks.isEmpty();
+    }
+
     /** Returns the leased tasks, and forgets their payloads. Call it once. */
     List<LeasedTask> takeTasks() {
         List<LeasedTask> taken = List.copyOf(tasks);

@@ -20,6 +20,12 @@ public final class PoolRegistry {
     /** A pool stays subscribed this long after a poll, so that successive polls share one subscription. */
     private static final long LINGER_NANOS = 10 * SECOND;
 
+    /**
+     * Replaces that while the worker of a poll runs its tasks. The turns of queues and owners start anew with a subscription, so
+     * each poll of a worker with long tasks would otherwise serve the same queue.
+     */
+    private static final long BUSY_LINGER_NANOS = 300 * SECOND;
+
     // The heap size of a pool and of each of its selectors, at this gateway and one owner, without the selectors' text.
     private static final int POOL_BYTES = 1_024;
     private static final int SELECTOR_BYTES = 1_024;
@@ -34,6 +40,8 @@ public final class PoolRegistry {
     private final Map<Long, WorkerPool> poolsById = new LinkedHashMap<>();
     // The pools without a session, in the order of their expiry.
     private final ObjectLinkedOpenHashSet<WorkerPool> idlePools = new ObjectLinkedOpenHashSet<>();
+    // Likewise, for those whose last poll has returned tasks.
+    private final ObjectLinkedOpenHashSet<WorkerPool> busyPools = new ObjectLinkedOpenHashSet<>();
     private long byteCount;
 
     PoolRegistry(WorkerPools pools) {
@@ -73,6 +81,7 @@ public final class PoolRegistry {
         }
         pool.sessionCount++;
         idlePools.remove(pool);
+        busyPools.remove(pool);
         return pool;
     }
 
@@ -80,7 +89,10 @@ public final class PoolRegistry {
     void leavePool(Session session) {
         WorkerPool pool = session.pool;
         if (--pool.sessionCount > 0) return;
-        if (session instanceof PollSession) {
+        if (session instanceof PollSession poll && poll.hasTasks()) {
+            pool.expiryNanos = pools.context.getNanos() + BUSY_LINGER_NANOS;
+            busyPools.add(pool);
+        } else if (session instanceof PollSession) {
             pool.expiryNanos = pools.context.getNanos() + LINGER_NANOS;
             idlePools.add(pool);
         } else {
@@ -94,7 +106,12 @@ public final class PoolRegistry {
     }
 
     private void closeIdlePools(long maxBytes) {
-        for (Iterator<WorkerPool> iterator = idlePools.iterator(); iterator.hasNext(); ) {
+        closePools(idlePools, maxBytes);
+        closePools(busyPools, maxBytes);
+    }
+
+    private void closePools(Iterable<WorkerPool> poolsInExpiryOrder, long maxBytes) {
+        for (Iterator<WorkerPool> iterator = poolsInExpiryOrder.iterator(); iterator.hasNext(); ) {
             WorkerPool pool = iterator.next();
             if (byteCount <= maxBytes && pools.context.getNanos() < pool.expiryNanos) return;
             if (!pool.isUnused()) continue;

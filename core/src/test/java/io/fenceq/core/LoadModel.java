@@ -53,6 +53,7 @@ final class LoadModel implements Clock {
 
     private static final int SHARD_COUNT = 8;
     private static final int SLOT_COUNT = 2_000;
+    private static final String BATCH_KEY = "batch";
     private static final BrokerOptions OPTIONS = new BrokerOptions(
             /* idBlockSize= */ 1 << 20,
             /* maxBatchBytes= */ 1 << 20,
@@ -268,6 +269,9 @@ final class LoadModel implements Clock {
         /** The time between a hand-out and the worker's outcome. */
         int workMillis;
 
+        /** If positive, each task has one of this many fairness keys, at random. */
+        int fairnessKeyCount;
+
         ByteString payload = ByteString.copyFrom(new byte[256]);
         /** Unlike the following counts, it is not reset for each period. */
         int totalAcceptedCount;
@@ -313,7 +317,7 @@ final class LoadModel implements Clock {
             var reply = ClientFrame.newBuilder().setCredits(frame.getTasksCount());
             for (LeasedTask task : frame.getTasksList()) {
                 handOutCount++;
-                if (task.getAttempt() == 1) dispatchNanos.add(nowNanos - startNanosByTaskKey.remove(task.getTaskKey()));
+                if (task.getAttempt() == 1 && !task.getTaskKey().startsWith(BATCH_KEY)) dispatchNanos.add(nowNanos - startNanosByTaskKey.remove(task.getTaskKey()));
                 Request.Builder outcome = reply.addRequestsBuilder().setId(++lastOutcomeId);
                 if (isFailing)
                     outcome.getFailTaskBuilder().setReceipt(task.getReceipt()).setRetryDelayMillis(50);
@@ -358,6 +362,7 @@ final class LoadModel implements Clock {
                             .setQueue(name + keyIndex % queueCount)
                             .setOrderingKey("key-" + keyIndex);
                 }
+                if (fairnessKeyCount > 0) request.getEnqueueTaskBuilder().setFairnessKey("merchant-" + random.nextInt(fairnessKeyCount));
                 if (timeoutMillis > 0) {
                     startNanosByTaskKey.put(request.getEnqueueTask().getTaskKey(), nowNanos);
                     enqueueUntilAccepted(request.build());
@@ -365,6 +370,14 @@ final class LoadModel implements Clock {
                     enqueueTask(request.build());
                 }
             }
+        }
+
+        /** Enqueues tasks of one fairness key into the first queue, each after the answer to the last. Their latency is not measured. */
+        void enqueueBatch(int taskCount) {
+            if (taskCount == 0) return;
+            Request.Builder request = Request.newBuilder();
+            request.getEnqueueTaskBuilder().setQueue(name + 0).setTaskKey(BATCH_KEY + nextId++).setFairnessKey(BATCH_KEY).setPayload(payload);
+            gateway.submit(Principal.ANONYMOUS, request.build(), response -> schedule(STEP_NANOS, () -> enqueueBatch(taskCount - 1)));
         }
 
         private void enqueueUntilAccepted(Request request) {

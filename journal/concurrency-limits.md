@@ -25,7 +25,19 @@ Only the last was built.
 - An extension can restore an expired lease, so it needs a permit too.
 - A partition knows only the name of its shared limit. It learns of `maxLeased` from the bucket's answer, so a limit with only a rate sends no reports.
 
+## Result
+
+100 polling workers with 200 ms handlers and `maxLeased` 50, for 8 to 12 s each, on 3 brokers and 3 replicas of a busy shared machine. The counts are the workers' own.
+
+| Limit | Most calls in flight | Mean |
+|---|---|---|
+| One queue with 1, 16 or 256 partitions | 50 | 47.4, 43.8, 43.0 |
+| Shared by two queues with 16 partitions each; a broker killed | 50 | 43.2 |
+
 ## Workers that are rarely free
 
 A reservation lasts at most 30 s, so a queue whose owner got a credit less often lost every permit to other queues. Longer reservations would stop a small limit for that long whenever a worker leaves.
 Now a waiter keeps its position for an hour, and after two intervals of 20 s or more, its credit waits for the permit, for up to a quarter of the interval.
+
+The same test with polls still starved, and did so without any limit. A pool closed 10 s after its last poll, and each new one began its turns with the first queue by name.
+A pool whose last poll returned tasks now stays for 5 minutes.

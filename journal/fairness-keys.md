@@ -23,3 +23,19 @@ Only the last was built; the others were rejected by reasoning.
 - A new key joins the next round. In the current one, a stream of new keys would keep that round from ending, and starve every batch.
 - A key is removed from the cache with its last task, so the cache is nearly empty while workers keep up.
 - The partition's record has the key with the latest round. So a batch that is still being enqueued keeps its position through a takeover.
+
+## The batch's enqueues
+
+The first benchmark, on a busy shared machine, gave the other merchants a p99 of 23 ms beside a batch that was sent at 20,000 tasks/s, but 126 ms beside one that was sent
+without a limit. Nearly all of that was the latency of their own enqueues. The deterministic load model (`FairAdmissionTest`) separates the causes. Its store commits 5,000 tasks/s, the healthy p99 is 9.5 ms, and a handler takes 20 ms.
+
+| The others' p99 in ms, with this many pending enqueues of the batch | 100 | 500 | 2,000 |
+|---|---|---|---|
+| Admission in arrival order | 40 | 99 | 283 |
+| Admission in turns by fairness key (kept) | 40 | 103 | 133 |
+| The same, without the first second | 28 | 103 | 130 |
+| The same, with such a queue as bulk work (not kept) | 28 | 69 | 55 |
+| Once the batch is enqueued | 30 | 31 | 31 |
+
+The first guess, that the wait for admission was the whole delay, was wrong: the rest is the total window, which the batch fills.
+Bulk work has a smaller window, but a queue that catches up after a stall would then count as bulk work too, and the target of 39 ms was still missed.

@@ -22,3 +22,7 @@ The rejected options were not built.
 - A backlog asks for admission before its leases, and so misses its turn at first. The other queues would get every credit that is not held for it. So lower priorities wait with it, for at most 20 ms per miss.
 - A task that inherits moves to an index of its own, ordered by priority. Its partition's record has that index's first position, so a new owner knows the partition's priority without a read.
 - An announcement carries the owner's highest priority. A rise is announced again, because a busy gateway rarely pulls from an owner of low priority.
+
+## Result
+
+20 polling workers of two backlogged queues with 16 partitions each, on 3 brokers: 1,000 leases went to the higher priority and 183 to the lower, in 5 s.

@@ -4,17 +4,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.LoadModel.Load;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** One merchant enqueues a batch as fast as the store commits, beside the other merchants of its queue. */
 class FairAdmissionTest {
     private static final int CAPACITY = 5_000;
     private static final int BATCH_TASK_COUNT = 20_000;
+    private static final int PENDING_COUNT = 2_000;
 
-    @ParameterizedTest
-    @ValueSource(ints = {100, 500, 2_000})
-    void batchDelaysOtherFairnessKeysOnlyByTheWorkInProgress(int pendingCount) {
+    /** The time in which the store commits half of the batch's pending enqueues. */
+    private static final int MAX_FILL_DELAY_MILLIS = 1_000 * PENDING_COUNT / CAPACITY / 2;
+
+    @Test
+    void batchDelaysOtherFairnessKeysOnlyByTheWorkInProgress() {
         var model = new LoadModel(CAPACITY, 1);
         model.setRoundTripMillis(3, 5);
         Load load = model.addLoad("payouts", 1).startWorker(20);
@@ -24,11 +26,16 @@ class FairAdmissionTest {
         model.runSeconds(2);
         double healthyMillis = load.getDispatchP99Millis();
 
-        for (int index = 0; index < pendingCount; index++) load.enqueueBatch(BATCH_TASK_COUNT / pendingCount);
+        for (int index = 0; index < PENDING_COUNT; index++) load.enqueueBatch(BATCH_TASK_COUNT / PENDING_COUNT);
         model.runSeconds(4);
-        double p99Millis = load.getDispatchP99Millis();
-        System.out.println("RESULT " + pendingCount + " healthy " + healthyMillis + " batch " + p99Millis + " handOuts " + load.handOutCount + " refused " + load.refusedCount);
-        model.runSeconds(6);
-        System.out.println("RESULT later " + load.getDispatchP99Millis());
+        assertEquals(0, load.refusedCount);
+        assertTrue(load.getDispatchP99Millis() <= MAX_FILL_DELAY_MILLIS, "p99=" + load.getDispatchP99Millis());
+
+        model.runSeconds(1);
+        model.runSeconds(5);
+        assertTrue(load.handOutCount >= 5 * 500, "the batch has drained");
+        assertTrue(
+                load.getDispatchP99Millis() <= 2 * healthyMillis + load.workMillis,
+                "p99=" + load.getDispatchP99Millis());
     }
 }

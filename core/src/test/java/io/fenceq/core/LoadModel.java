@@ -317,7 +317,8 @@ final class LoadModel implements Clock {
             var reply = ClientFrame.newBuilder().setCredits(frame.getTasksCount());
             for (LeasedTask task : frame.getTasksList()) {
                 handOutCount++;
-                if (task.getAttempt() == 1 && !task.getTaskKey().startsWith(BATCH_KEY)) dispatchNanos.add(nowNanos - startNanosByTaskKey.remove(task.getTaskKey()));
+                if (task.getAttempt() == 1 && !task.getTaskKey().startsWith(BATCH_KEY))
+                    dispatchNanos.add(nowNanos - startNanosByTaskKey.remove(task.getTaskKey()));
                 Request.Builder outcome = reply.addRequestsBuilder().setId(++lastOutcomeId);
                 if (isFailing)
                     outcome.getFailTaskBuilder().setReceipt(task.getReceipt()).setRetryDelayMillis(50);
@@ -362,7 +363,8 @@ final class LoadModel implements Clock {
                             .setQueue(name + keyIndex % queueCount)
                             .setOrderingKey("key-" + keyIndex);
                 }
-                if (fairnessKeyCount > 0) request.getEnqueueTaskBuilder().setFairnessKey("merchant-" + random.nextInt(fairnessKeyCount));
+                if (fairnessKeyCount > 0)
+                    request.getEnqueueTaskBuilder().setFairnessKey("merchant-" + random.nextInt(fairnessKeyCount));
                 if (timeoutMillis > 0) {
                     startNanosByTaskKey.put(request.getEnqueueTask().getTaskKey(), nowNanos);
                     enqueueUntilAccepted(request.build());
@@ -376,8 +378,15 @@ final class LoadModel implements Clock {
         void enqueueBatch(int taskCount) {
             if (taskCount == 0) return;
             Request.Builder request = Request.newBuilder();
-            request.getEnqueueTaskBuilder().setQueue(name + 0).setTaskKey(BATCH_KEY + nextId++).setFairnessKey(BATCH_KEY).setPayload(payload);
-            gateway.submit(Principal.ANONYMOUS, request.build(), response -> schedule(STEP_NANOS, () -> enqueueBatch(taskCount - 1)));
+            request.getEnqueueTaskBuilder()
+                    .setQueue(name + 0)
+                    .setTaskKey(BATCH_KEY + nextId++)
+                    .setFairnessKey(BATCH_KEY)
+                    .setPayload(payload);
+            gateway.submit(
+                    Principal.ANONYMOUS,
+                    request.build(),
+                    response -> schedule(STEP_NANOS, () -> enqueueBatch(taskCount - 1)));
         }
 
         private void enqueueUntilAccepted(Request request) {

@@ -31,7 +31,8 @@ final class WaitingEnqueues implements Iterable<Enqueue> {
             long round = currentRound;
             for (NewTask task : enqueue.call.tasks) {
                 round = Math.max(round, lastRoundsByKeyHash.get(hashFairnessKey(task)));
-                if (task.orderingKey.length > 0) round = Math.max(round, lastRoundsByKeyHash.get(hashOrderingKey(task)));
+                if (task.orderingKey.length > 0)
+                    round = Math.max(round, lastRoundsByKeyHash.get(hashOrderingKey(task)));
             }
             round += enqueue.call.tasks.size();
             for (NewTask task : enqueue.call.tasks) {

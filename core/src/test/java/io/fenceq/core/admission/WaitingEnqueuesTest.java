@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.fenceq.core.call.CallDecoder;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.protocol.wire.FieldReader;
 import io.fenceq.protocol.wire.FieldWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -24,7 +25,8 @@ class WaitingEnqueuesTest {
         for (char key : "--aaaabb".toCharArray()) addEnqueue(String.valueOf(key), "account" + nextId);
 
         var keys = new StringBuilder();
-        while (!enqueues.isEmpty()) keys.append(getFairnessKey(enqueues.removeFirst().call.tasks.get(0)));
+        while (!enqueues.isEmpty())
+            keys.append(getFairnessKey(enqueues.removeFirst().call.tasks.get(0)));
 
         assertEquals("-ab-abaa", keys.toString());
     }
@@ -36,7 +38,10 @@ class WaitingEnqueuesTest {
         int removedCount = 0;
         for (int step = 0; step < 5_000 || !enqueues.isEmpty(); step++) {
             if (step < 5_000 && (enqueues.isEmpty() || random.nextBoolean())) {
-                String[] orderingKeys = random.ints(1 + random.nextInt(3), 0, 20).distinct().mapToObj(key -> "account" + key).toArray(String[]::new);
+                String[] orderingKeys = random.ints(1 + random.nextInt(3), 0, 20)
+                        .distinct()
+                        .mapToObj(key -> "account" + key)
+                        .toArray(String[]::new);
                 addEnqueue(List.of("-", "a", "a", "a", "b").get(random.nextInt(5)), orderingKeys);
                 continue;
             }
@@ -62,11 +67,18 @@ class WaitingEnqueuesTest {
         ShardRequest.Builder request = ShardRequest.newBuilder().setId(nextId++);
         for (String orderingKey : orderingKeys) {
             request.addQueueIds(1).addCallIds(1);
-            var task = request.getRequestBuilder().getEnqueueTasksBuilder().addTasksBuilder().setOrderingKey(orderingKey);
+            var task = request.getRequestBuilder()
+                    .getEnqueueTasksBuilder()
+                    .addTasksBuilder()
+                    .setOrderingKey(orderingKey);
             if (!fairnessKey.equals("-")) task.setFairnessKey(fairnessKey);
         }
         var frame = new FieldWriter();
         frame.writeDelimitedMessage(request.build());
-        enqueues.add(new Enqueue(decoder.decodeCalls(frame.toByteString(), null).get(0), null, 0));
+        enqueues.add(new Enqueue(
+                decoder.decodeCalls(new FieldReader(frame.getArray(), 0, frame.size()), 1, null)
+                        .get(0),
+                null,
+                0));
     }
 }

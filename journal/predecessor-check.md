@@ -50,6 +50,16 @@ runs of 3 s each, with a limit of 1,000 pipelined tasks:
 Waiting tasks already shared a request, so the gain is at most the factor of 2 by which the latency falls. From 512 calls on there was none, and single requests took twice the
 allocation of batches. The limit is therefore 100 pipelined tasks, beyond which a key uses batches as before.
 
+With that limit, at a load average of 22 to 54:
+
+| Calls in flight | Java before | Java after | TypeScript before | TypeScript after |
+|---|---|---|---|---|
+| 8 | 1,898; 1,330; 1,107 | 2,387; 2,320; 2,200 | 1,147; 1,502; 2,117 | 1,834; 2,373; 2,360 |
+| 64 | 13,645; 8,464; 6,632 | 11,547; 12,459; 11,986 | 7,286; 8,883; 7,791 | 11,932; 10,805; 10,310 |
+| 512 | 61,735; 42,323; 34,030 | 37,878; 32,137; 33,659 | 29,465; 34,268; 30,559 | 36,089; 40,599; 35,931 |
+
+With 512 calls of one key in flight, Java was slower in all three pairs, and took 6.5 to 7.6 µs of CPU per task instead of 4.2 to 6.2. The cause was not isolated.
+
 The SDK's CPU per enqueue, on one thread against a stub, in ns, as the best of 8 repetitions in each of three alternating runs:
 
 | Keys | Before | After | Bytes allocated |
@@ -59,3 +69,9 @@ The SDK's CPU per enqueue, on one thread against a stub, in ns, as the best of 8
 | One, with 180 calls in flight | 374; 533; 376 | 401; 465; 487 | 1,252 to 1,368 |
 
 The differences are within the noise. A key now gets its map of tasks only with its second call, which spares most tasks two hash operations.
+
+A first version remembered the committed tasks of failed calls without their digests. A shared scenario then got `OUTCOME_UNKNOWN` instead of `TASK_KEY_CONFLICT`
+for another payload.
+
+One case stays open. A key's first task is named by its digest, so an old copy of it counts. If that copy expires between its successor's commit and its own, the task is created
+again, behind the successor. That takes a repeat at the very end of the retention, which the guarantees already exclude.

@@ -1,5 +1,7 @@
 package io.fenceq.core;
 
+import io.fenceq.core.monitoring.HotPartition;
+import io.fenceq.protocol.v1.Response;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -145,6 +147,46 @@ class SplitTest {
     }
 
     @Test
+void passesOnTheKeysOfTheFirstSplitWhileItReservesThoseOfTheSecond() {
+broker = SingleBroker.createWithoutFilters();
+broker.createQueue("charges", "");
+enqueueTask(findKey(2), "scheduled", "schedule_at: " + (broker.getWallMillis() + 60_000));
+splitGroup(2);
+broker.advanceMillis(10);
+assertEquals(1, enqueueTask(findKey(1), "first", "").getPartition());
+broker.drainTasks();
+broker.holdNextScan();
+splitGroup(4);
+
+assertEquals(1, enqueueTask(findKey(1), "second", "").getPartition());
+assertEquals(0, enqueueTask(findKey(6), "unreleased", "").getPartition());
+broker.releaseScan();
+broker.drainTasks();
+assertEquals(2, enqueueTask(findKey(6), "released", "").getPartition());
+}
+
+@Test
+void endsTheWaitOfAFeedReaderAtAnEventOfANewPartition() {
+broker.createQueue("charges", "");
+broker.call("update_group {group: 'payments' event_retention_millis: 600000}");
+List<Response> pages = broker.submit("list_events {group: 'payments' wait_millis: 20000}");
+broker.advanceMillis(10);
+splitGroup(PARTITION_COUNT);
+enqueueTask(findKey(5), "first", "");
+broker.advanceMillis(10);
+assertEquals(5, pages.get(0).getListEvents().getEvents(0).getPartition());
+}
+
+@Test
+void namesThePartitionWithMostOfAnOwnersEnqueues() {
+broker.createQueue("charges", "");
+broker.call("create_queue {queue: 'emails' ordering_group: 'emails'}");
+broker.enqueueTasks("emails", "account", "first");
+broker.enqueueTasks("charges", "account", "first", "second", "third");
+assertEquals(new HotPartition("payments", 1, 0.375), broker.getCore().getOwners().get(0).owner.takeHotPartition(0.5));
+}
+
+@Test
     void narrowsDeduplicationOnlyOnRequestAndKeepsOpenWindows() {
         String key = findKey(6);
         String deduplication = "deduplication {id: 'order-7' window_millis: 60000}";

@@ -1,17 +1,17 @@
 package io.fenceq.core;
 
-import io.fenceq.core.monitoring.HotPartition;
-import io.fenceq.protocol.v1.Response;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.metrics.CoreMetrics.Counter;
+import io.fenceq.core.monitoring.HotPartition;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.RepairTasksResponse;
+import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.testing.KnownIssue;
@@ -43,8 +43,15 @@ class SplitTest {
         splitGroup(2);
         assertEquals(
                 2, broker.call("list_queues {}").getListQueues().getQueues(0).getPartitionCount());
+        splitGroup(4);
         assertEquals(
-                2, broker.call("get_queue {queue: 'charges'}").getGetQueue().getPartitionsCount());
+                4, broker.call("get_queue {queue: 'charges'}").getGetQueue().getPartitionsCount());
+        splitGroup(8);
+        assertEquals(
+                8,
+                broker.call("get_queue {queue: 'charges' omit_partitions: true}")
+                        .getGetQueue()
+                        .getPartitionCount());
     }
 
     @Test
@@ -147,46 +154,48 @@ class SplitTest {
     }
 
     @Test
-void passesOnTheKeysOfTheFirstSplitWhileItReservesThoseOfTheSecond() {
-broker = SingleBroker.createWithoutFilters();
-broker.createQueue("charges", "");
-enqueueTask(findKey(2), "scheduled", "schedule_at: " + (broker.getWallMillis() + 60_000));
-splitGroup(2);
-broker.advanceMillis(10);
-assertEquals(1, enqueueTask(findKey(1), "first", "").getPartition());
-broker.drainTasks();
-broker.holdNextScan();
-splitGroup(4);
+    void passesOnTheKeysOfTheFirstSplitWhileItReservesThoseOfTheSecond() {
+        broker = SingleBroker.createWithoutFilters();
+        broker.createQueue("charges", "");
+        enqueueTask(findKey(2), "scheduled", "schedule_at: " + (broker.getWallMillis() + 60_000));
+        splitGroup(2);
+        broker.advanceMillis(10);
+        assertEquals(1, enqueueTask(findKey(1), "first", "").getPartition());
+        broker.drainTasks();
+        broker.holdNextScan();
+        splitGroup(4);
 
-assertEquals(1, enqueueTask(findKey(1), "second", "").getPartition());
-assertEquals(0, enqueueTask(findKey(6), "unreleased", "").getPartition());
-broker.releaseScan();
-broker.drainTasks();
-assertEquals(2, enqueueTask(findKey(6), "released", "").getPartition());
-}
+        assertEquals(1, enqueueTask(findKey(1), "second", "").getPartition());
+        assertEquals(0, enqueueTask(findKey(6), "unreleased", "").getPartition());
+        broker.releaseScan();
+        broker.drainTasks();
+        assertEquals(2, enqueueTask(findKey(6), "released", "").getPartition());
+    }
 
-@Test
-void endsTheWaitOfAFeedReaderAtAnEventOfANewPartition() {
-broker.createQueue("charges", "");
-broker.call("update_group {group: 'payments' event_retention_millis: 600000}");
-List<Response> pages = broker.submit("list_events {group: 'payments' wait_millis: 20000}");
-broker.advanceMillis(10);
-splitGroup(PARTITION_COUNT);
-enqueueTask(findKey(5), "first", "");
-broker.advanceMillis(10);
-assertEquals(5, pages.get(0).getListEvents().getEvents(0).getPartition());
-}
+    @Test
+    void endsTheWaitOfAFeedReaderAtAnEventOfANewPartition() {
+        broker.createQueue("charges", "");
+        broker.call("update_group {group: 'payments' event_retention_millis: 600000}");
+        List<Response> pages = broker.submit("list_events {group: 'payments' wait_millis: 20000}");
+        broker.advanceMillis(10);
+        splitGroup(PARTITION_COUNT);
+        enqueueTask(findKey(5), "first", "");
+        broker.advanceMillis(10);
+        assertEquals(5, pages.get(0).getListEvents().getEvents(0).getPartition());
+    }
 
-@Test
-void namesThePartitionWithMostOfAnOwnersEnqueues() {
-broker.createQueue("charges", "");
-broker.call("create_queue {queue: 'emails' ordering_group: 'emails'}");
-broker.enqueueTasks("emails", "account", "first");
-broker.enqueueTasks("charges", "account", "first", "second", "third");
-assertEquals(new HotPartition("payments", 1, 0.375), broker.getCore().getOwners().get(0).owner.takeHotPartition(0.5));
-}
+    @Test
+    void namesThePartitionWithMostOfAnOwnersEnqueues() {
+        broker.createQueue("charges", "");
+        broker.call("create_queue {queue: 'emails' ordering_group: 'emails'}");
+        broker.enqueueTasks("emails", "account", "first");
+        broker.enqueueTasks("charges", "account", "first", "second", "third");
+        assertEquals(
+                new HotPartition("payments", 1, 0.375),
+                broker.getCore().getOwners().get(0).owner.takeHotPartition(0.5));
+    }
 
-@Test
+    @Test
     void narrowsDeduplicationOnlyOnRequestAndKeepsOpenWindows() {
         String key = findKey(6);
         String deduplication = "deduplication {id: 'order-7' window_millis: 60000}";

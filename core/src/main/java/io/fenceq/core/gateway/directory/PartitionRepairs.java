@@ -54,7 +54,7 @@ final class PartitionRepairs {
                 else waiter.onRepaired().run();
             }
         });
-        directory.lookUp(
+        directory.lookUpWithSplits(
                 repair,
                 name,
                 queue -> directory.synchronize(

@@ -142,15 +142,19 @@ public final class QueueDirectory {
 
     /** Passes on the queue's current descriptor, or fails {@code call}. */
     public void lookUp(Call call, String name, Consumer<QueueDescriptor> onQueue) {
-        callCatalog(
-                call,
-                name,
-                createLookUp(name),
-                queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
+        var request = ShardRequest.newBuilder()
+                .setLookUpQueue(LookUpQueue.newBuilder().setName(name));
+        callCatalog(call, name, request, queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
     }
 
-    private static ShardRequest.Builder createLookUp(String name) {
-        return ShardRequest.newBuilder().setLookUpQueue(LookUpQueue.newBuilder().setName(name));
+    /** Like {@link #lookUp}, but the descriptor has the latest split of its group. That costs the catalog a further row. */
+    public void lookUpWithSplits(Call call, String name, Consumer<QueueDescriptor> onQueue) {
+        adoptSplits(call, name, queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
+    }
+
+    private void adoptSplits(Call call, String name, Consumer<Optional<QueueDescriptor>> onQueue) {
+        var lookUp = LookUpQueue.newBuilder().setName(name).setAdoptsSplits(true);
+        callCatalog(call, name, ShardRequest.newBuilder().setLookUpQueue(lookUp), onQueue);
     }
 
     /** Like {@link #lookUp}, but every copy of {@code change} finds the same queue, even if its name has been reused. */
@@ -214,7 +218,7 @@ public final class QueueDirectory {
                         current -> onState.accept(Optional.of(new QueueState(queue, partitions))));
             } else if (queue.getStatus() == QueueDescriptor.Status.ACTIVE
                     && partitions.stream().anyMatch(PartitionStatus::getLacksSplit)) {
-                callCatalog(call, queue.getName(), createLookUp(queue.getName()), onChange);
+                adoptSplits(call, queue.getName(), onChange);
             } else if (queue.getStatus() == QueueDescriptor.Status.ACTIVE) {
                 onState.accept(Optional.of(new QueueState(queue, partitions)));
             } else {

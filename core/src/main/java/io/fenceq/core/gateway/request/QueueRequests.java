@@ -105,7 +105,7 @@ public final class QueueRequests {
     private void getQueueWithoutPartitions(Call call, String name) {
         Consumer<QueueDescriptor> reply = queue -> call.reply(Response.newBuilder()
                 .setGetQueue(describeQueue(new QueueState(queue, List.of())).clearCounts()));
-        directory.lookUp(call, name, queue -> {
+        directory.lookUpWithSplits(call, name, queue -> {
             if (queue.getVersion() == 1 || queue.getVersion() == queue.getSynchronizedVersion()) {
                 reply.accept(queue);
                 return;

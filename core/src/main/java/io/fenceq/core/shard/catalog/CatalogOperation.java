@@ -78,7 +78,7 @@ public final class CatalogOperation extends RequestOperation {
     private void lookUpQueue(LookUpQueue lookUp) {
         var row = requireQueue(lookUp.getName());
         if (isWaiting() || answerIfRepeated(lookUp.getName(), row.getValue())) return;
-        if (!lookUp.getIsStaleAllowed() && !adoptSplits(row)) return;
+        if (lookUp.getAdoptsSplits() && !adoptSplits(row)) return;
         QueueDescriptor queue = row.getValue();
         if (queue != null
                 && lookUp.getSynchronizedVersion() == queue.getVersion()

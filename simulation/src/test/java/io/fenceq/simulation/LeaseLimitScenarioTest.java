@@ -1,5 +1,6 @@
 package io.fenceq.simulation;
 
+import io.fenceq.protocol.v1.Partition;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -38,7 +39,7 @@ class LeaseLimitScenarioTest {
     @ParameterizedTest(name = "isShared={0}, partitionCount={1}, maxLeased={2}")
     @CsvSource({"false, 1, 5", "false, 6, 5", "false, 6, 1", "true, 1, 5", "true, 6, 5"})
     void usesNearlyAllOfTheLimitInEveryPartition(boolean isShared, int partitionCount, int maxLeased) {
-        createQueue(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 150);
+        scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 150);
         startWorker(PAYOUTS, 20, 200);
 
         scenario.scheduler.runFor(4 * SECOND);
@@ -52,7 +53,7 @@ class LeaseLimitScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void holdsThroughTakeoversAndFreesThePermitsOfTheFailedOwner(boolean isShared) {
-        createQueue(PAYOUTS, 6, createLimit(isShared, 4), 30);
+        scenario.createQueueWithTasks(PAYOUTS, 6, createLimit(isShared, 4), 30);
         assertEquals(1, pollTasks(1, 0, HOUR_MILLIS).size());
         List<LeasedTask> tasks = leaseAllTasks();
         assertEquals(3, tasks.size());
@@ -64,7 +65,7 @@ class LeaseLimitScenarioTest {
             completion
                     .getCompleteTaskBuilder()
                     .setReceipt(extendLease(task).getExtendLease().getReceipt());
-            callSuccessfully(completion);
+            scenario.callSuccessfully(completion);
         }
         // The owner fails with a grant that it has not used up.
         assertEquals(1, pollTasks(1, 2_000, HOUR_MILLIS).size());
@@ -76,20 +77,20 @@ class LeaseLimitScenarioTest {
     @ValueSource(booleans = {false, true})
     void countsLeasesFromBeforeTheLimit(boolean isShared) {
         QueueSettings.Builder settings = isShared ? createLimit(true, 0) : QueueSettings.newBuilder();
-        createQueue(PAYOUTS, 6, settings, 8);
+        scenario.createQueueWithTasks(PAYOUTS, 6, settings, 8);
         List<LeasedTask> tasks = leaseAllTasks();
         assertEquals(8, tasks.size());
         Request.Builder update = Request.newBuilder();
         update.getUpdateQueueBuilder().setQueue(PAYOUTS).setSettings(createLimit(isShared, 3));
-        if (!isShared) callSuccessfully(update);
+        if (!isShared) scenario.callSuccessfully(update);
         else scenario.scheduler.runFor(2 * SECOND);
         scenario.enqueueToQueue(PAYOUTS, 30);
 
         for (LeasedTask task : tasks.subList(0, 5)) {
-            callSuccessfully(Scenario.createCompletion(task));
+            scenario.callSuccessfully(Scenario.createCompletion(task));
             assertEquals(List.of(), leaseAllTasks());
         }
-        callSuccessfully(Scenario.createCompletion(tasks.get(5)));
+        scenario.callSuccessfully(Scenario.createCompletion(tasks.get(5)));
         assertEquals(1, leaseAllTasks().size());
     }
 
@@ -97,11 +98,11 @@ class LeaseLimitScenarioTest {
     @ValueSource(booleans = {false, true})
     void restoresExpiredLeaseOnlyWithAPermit(boolean isShared) {
         QueueSettings.Builder settings = createLimit(isShared, 1);
-        createQueue(PAYOUTS, 1, settings, 0);
+        scenario.createQueueWithTasks(PAYOUTS, 1, settings, 0);
         // The first task is ready after the second has expired, and then takes the permit.
         Request.Builder delayed = Scenario.createEnqueue("first", "first");
         delayed.getEnqueueTaskBuilder().setQueue(PAYOUTS).setDelayMillis(1_000);
-        callSuccessfully(delayed);
+        scenario.callSuccessfully(delayed);
         scenario.enqueueToQueue(PAYOUTS, 1);
         LeasedTask expired = pollTasks(1, 0, 100).get(0);
         scenario.scheduler.runFor(2 * SECOND);
@@ -109,7 +110,7 @@ class LeaseLimitScenarioTest {
         assertEquals("first", current.getTaskKey());
 
         assertEquals(ErrorCode.UNAVAILABLE, extendLease(expired).getProblem().getCode());
-        callSuccessfully(Scenario.createCompletion(current));
+        scenario.callSuccessfully(Scenario.createCompletion(current));
         assertFalse(extendLease(expired).hasProblem());
         assertEquals(TaskState.LEASED, scenario.getRecord(expired.getTaskKey()).getState());
     }
@@ -118,9 +119,9 @@ class LeaseLimitScenarioTest {
     @ValueSource(ints = {400, 32_000})
     void servesQueueWithBusyWorkerBesideOneWithFreeWorker(int handlerMillis) {
         QueueSettings.Builder settings = createLimit(true, 1);
-        createQueue("wires", 6, settings, 150);
-        createQueue(REFUNDS, 1, settings, 10);
-        createQueue(PAYOUTS, 1, QueueSettings.newBuilder(), 40);
+        scenario.createQueueWithTasks("wires", 6, settings, 150);
+        scenario.createQueueWithTasks(REFUNDS, 1, settings, 10);
+        scenario.createQueueWithTasks(PAYOUTS, 1, QueueSettings.newBuilder(), 40);
         startWorker("wires", 4, handlerMillis / 4);
         startWorker("bank.*", 1, handlerMillis);
 
@@ -130,13 +131,36 @@ class LeaseLimitScenarioTest {
     }
 
     @Test
+    void keepsPermitUntilTheEndOfItsLeaseIsCommitted() {
+        scenario.createQueueWithTasks(PAYOUTS, 6, createLimit(false, 1), 30);
+        Request.Builder query = Request.newBuilder();
+        query.getGetQueueBuilder().setQueue(PAYOUTS);
+        List<Partition> partitions = scenario.callSuccessfully(query).getGetQueue().getPartitionsList();
+        LeasedTask task = pollTasks(1, 3_000, HOUR_MILLIS).get(0);
+        // The ledger's owner must be able to commit.
+        while (partitions.get(task.getPartition()).getOwner().equals(partitions.get(0).getOwner())) {
+            scenario.callSuccessfully(Scenario.createCompletion(task));
+            task = pollTasks(1, 3_000, HOUR_MILLIS).get(0);
+        }
+        startWorker(PAYOUTS, 4, 100);
+        SimulatedBroker owner = scenario.cluster.getBroker(partitions.get(task.getPartition()).getOwner());
+        List<Runnable> heldWrites = scenario.holdWritesOf(owner);
+
+        var completion = scenario.submit(owner, Scenario.createCompletion(task));
+        scenario.scheduler.runFor(SECOND);
+
+        assertFalse(heldWrites.isEmpty() || completion.isDone());
+        assertEquals(0, handledQueues.size());
+    }
+
+    @Test
     void appliesAllFourLimitsOfAQueue() {
         Request.Builder limit = Request.newBuilder();
         limit.getSetRateLimitBuilder().setRateLimit("bank").setMaxDispatchPerSecond(8);
-        callSuccessfully(limit);
+        scenario.callSuccessfully(limit);
         QueueSettings.Builder settings = createLimit(true, 3);
-        createQueue(REFUNDS, 3, settings, 60);
-        createQueue(PAYOUTS, 3, settings.setMaxLeased(1).setMaxDispatchPerSecond(2), 60);
+        scenario.createQueueWithTasks(REFUNDS, 3, settings, 60);
+        scenario.createQueueWithTasks(PAYOUTS, 3, settings.setMaxLeased(1).setMaxDispatchPerSecond(2), 60);
         startWorker("bank.*", 20, 300);
 
         scenario.scheduler.runFor(6 * SECOND);
@@ -148,19 +172,8 @@ class LeaseLimitScenarioTest {
         if (!isShared) return QueueSettings.newBuilder().setMaxLeased(maxLeased);
         Request.Builder request = Request.newBuilder();
         request.getSetRateLimitBuilder().setRateLimit("bank").setMaxLeased(maxLeased);
-        callSuccessfully(request);
+        scenario.callSuccessfully(request);
         return QueueSettings.newBuilder().setRateLimit("bank");
-    }
-
-    private void createQueue(String queue, int partitionCount, QueueSettings.Builder settings, int taskCount) {
-        Request.Builder request = Request.newBuilder();
-        request.getCreateQueueBuilder()
-                .setQueue(queue)
-                .setOrderingGroup(queue)
-                .setPartitionCount(partitionCount)
-                .setSettings(settings);
-        callSuccessfully(request);
-        scenario.enqueueToQueue(queue, taskCount);
     }
 
     private List<LeasedTask> pollTasks(int maxTasks, long waitMillis, long leaseMillis) {
@@ -170,7 +183,7 @@ class LeaseLimitScenarioTest {
                 .setMaxTasks(maxTasks)
                 .setWaitMillis(waitMillis)
                 .setLeaseMillis(leaseMillis);
-        return callSuccessfully(poll).getLeaseTasks().getTasksList();
+        return scenario.callSuccessfully(poll).getLeaseTasks().getTasksList();
     }
 
     /** Polls until no task arrives for 3 s. */
@@ -200,12 +213,5 @@ class LeaseLimitScenarioTest {
                     scenario.scheduler.schedule(handlerMillis * MILLI, () -> result.complete(null));
                     return result;
                 });
-    }
-
-    @CanIgnoreReturnValue
-    private Response callSuccessfully(Request.Builder request) {
-        Response response = scenario.call(scenario.getOwner(), request);
-        assertFalse(response.hasProblem(), response::toString);
-        return response;
     }
 }

@@ -44,7 +44,7 @@ class RateLimitStarvationScenarioTest {
     @CsvSource({"1, 400, true", "1, 400, false", "3, 400, true", "0.2, 1500, true", "1, 3000, false"})
     void servesEveryPartitionOfEveryOwner(double rate, int handlerMillis, boolean isStream) {
         scenario = new Scenario(3, 6);
-        createQueue(REFUNDS, 6, QueueSettings.newBuilder().setMaxDispatchPerSecond(rate), TASK_COUNT);
+        scenario.createQueueWithTasks(REFUNDS, 6, QueueSettings.newBuilder().setMaxDispatchPerSecond(rate), TASK_COUNT);
         runBusyWorker(handlerMillis, isStream);
 
         assertEquals(6, refundPartitions.size(), handledQueues::toString);
@@ -55,7 +55,7 @@ class RateLimitStarvationScenarioTest {
     void servesEveryQueueOfASharedLimit(double rate, boolean isStream) {
         scenario = new Scenario(3, 6);
         QueueSettings.Builder settings = createSharedLimit(rate);
-        for (int index = 0; index < 3; index++) createQueue(REFUNDS + index, 2, settings, TASK_COUNT / 2);
+        for (int index = 0; index < 3; index++) scenario.createQueueWithTasks(REFUNDS + index, 2, settings, TASK_COUNT / 2);
         runBusyWorker(400, isStream);
 
         for (int index = 0; index < 3; index++)
@@ -93,7 +93,7 @@ class RateLimitStarvationScenarioTest {
     @ValueSource(ints = {15_000, 320_000})
     void servesEveryQueueOfRarePolls(int handlerMillis) {
         scenario = new Scenario(1, 1);
-        createQueue(REFUNDS, 1, QueueSettings.newBuilder(), 10);
+        scenario.createQueueWithTasks(REFUNDS, 1, QueueSettings.newBuilder(), 10);
         startBusyWorker(handlerMillis, /* isStream= */ false);
 
         scenario.scheduler.runFor(3 * handlerNanos);
@@ -118,8 +118,8 @@ class RateLimitStarvationScenarioTest {
 
     private void createQueuesOfOneLimit(double rate, double ownRate) {
         QueueSettings.Builder settings = createSharedLimit(rate);
-        createQueue(WIRES, 3, settings, (int) (100 * rate));
-        createQueue(REFUNDS, 1, settings.setMaxDispatchPerSecond(ownRate), TASK_COUNT / 2);
+        scenario.createQueueWithTasks(WIRES, 3, settings, (int) (100 * rate));
+        scenario.createQueueWithTasks(REFUNDS, 1, settings.setMaxDispatchPerSecond(ownRate), TASK_COUNT / 2);
         scenario.startWorker("free-worker", scenario.getOwner(), WIRES, WorkerOptions.getDefaults(), task -> {
             handledQueues.add(WIRES);
             return CompletableFuture.completedFuture(null);
@@ -128,7 +128,7 @@ class RateLimitStarvationScenarioTest {
 
     private void startBusyWorker(int handlerMillis, boolean isStream) {
         handlerNanos = handlerMillis * MILLI;
-        createQueue(PAYOUTS, 1, QueueSettings.newBuilder(), TASK_COUNT);
+        scenario.createQueueWithTasks(PAYOUTS, 1, QueueSettings.newBuilder(), TASK_COUNT);
         scenario.cluster.getCheckers().startStarvationCheck();
         if (isStream) startStream();
         else pollRepeatedly();
@@ -179,23 +179,7 @@ class RateLimitStarvationScenarioTest {
     private QueueSettings.Builder createSharedLimit(double rate) {
         Request.Builder request = Request.newBuilder();
         request.getSetRateLimitBuilder().setRateLimit("bank").setMaxDispatchPerSecond(rate);
-        callSuccessfully(request);
+        scenario.callSuccessfully(request);
         return QueueSettings.newBuilder().setRateLimit("bank");
-    }
-
-    private void createQueue(String queue, int partitionCount, QueueSettings.Builder settings, int taskCount) {
-        Request.Builder request = Request.newBuilder();
-        request.getCreateQueueBuilder()
-                .setQueue(queue)
-                .setOrderingGroup(queue)
-                .setPartitionCount(partitionCount)
-                .setSettings(settings);
-        callSuccessfully(request);
-        scenario.enqueueToQueue(queue, taskCount);
-    }
-
-    private void callSuccessfully(Request.Builder request) {
-        Response response = scenario.call(scenario.getOwner(), request);
-        assertFalse(response.hasProblem(), response::toString);
     }
 }

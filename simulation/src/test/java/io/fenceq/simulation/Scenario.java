@@ -1,5 +1,7 @@
 package io.fenceq.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import io.fenceq.protocol.v1.QueueSettings;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -112,6 +114,20 @@ final class Scenario {
         creation.getCreateQueueBuilder().setQueue(queue).setOrderingGroup(queue);
         assertTrue(call(getOwner(), creation).hasCreateQueue());
         enqueueToQueue(queue, taskCount);
+    }
+
+    void createQueueWithTasks(String queue, int partitionCount, QueueSettings.Builder settings, int taskCount) {
+        Request.Builder creation = Request.newBuilder();
+        creation.getCreateQueueBuilder().setQueue(queue).setOrderingGroup(queue).setPartitionCount(partitionCount).setSettings(settings);
+        callSuccessfully(creation);
+        enqueueToQueue(queue, taskCount);
+    }
+
+    @CanIgnoreReturnValue
+    Response callSuccessfully(Request.Builder request) {
+        Response response = call(getOwner(), request);
+        assertFalse(response.hasProblem(), response::toString);
+        return response;
     }
 
     void enqueueToQueue(String queue, int taskCount) {

@@ -1,6 +1,5 @@
 package io.fenceq.simulation;
 
-import io.fenceq.protocol.v1.Partition;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,10 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Partition;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -135,15 +134,20 @@ class LeaseLimitScenarioTest {
         scenario.createQueueWithTasks(PAYOUTS, 6, createLimit(false, 1), 30);
         Request.Builder query = Request.newBuilder();
         query.getGetQueueBuilder().setQueue(PAYOUTS);
-        List<Partition> partitions = scenario.callSuccessfully(query).getGetQueue().getPartitionsList();
+        List<Partition> partitions =
+                scenario.callSuccessfully(query).getGetQueue().getPartitionsList();
         LeasedTask task = pollTasks(1, 3_000, HOUR_MILLIS).get(0);
         // The ledger's owner must be able to commit.
-        while (partitions.get(task.getPartition()).getOwner().equals(partitions.get(0).getOwner())) {
+        while (partitions
+                .get(task.getPartition())
+                .getOwner()
+                .equals(partitions.get(0).getOwner())) {
             scenario.callSuccessfully(Scenario.createCompletion(task));
             task = pollTasks(1, 3_000, HOUR_MILLIS).get(0);
         }
         startWorker(PAYOUTS, 4, 100);
-        SimulatedBroker owner = scenario.cluster.getBroker(partitions.get(task.getPartition()).getOwner());
+        SimulatedBroker owner =
+                scenario.cluster.getBroker(partitions.get(task.getPartition()).getOwner());
         List<Runnable> heldWrites = scenario.holdWritesOf(owner);
 
         var completion = scenario.submit(owner, Scenario.createCompletion(task));

@@ -4,7 +4,6 @@ import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
@@ -13,7 +12,6 @@ import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
-import io.fenceq.protocol.v1.Response;
 import io.fenceq.store.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +53,8 @@ class RateLimitStarvationScenarioTest {
     void servesEveryQueueOfASharedLimit(double rate, boolean isStream) {
         scenario = new Scenario(3, 6);
         QueueSettings.Builder settings = createSharedLimit(rate);
-        for (int index = 0; index < 3; index++) scenario.createQueueWithTasks(REFUNDS + index, 2, settings, TASK_COUNT / 2);
+        for (int index = 0; index < 3; index++)
+            scenario.createQueueWithTasks(REFUNDS + index, 2, settings, TASK_COUNT / 2);
         runBusyWorker(400, isStream);
 
         for (int index = 0; index < 3; index++)

@@ -1,10 +1,9 @@
 package io.fenceq.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import io.fenceq.protocol.v1.QueueSettings;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
@@ -21,6 +20,7 @@ import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.LeaseTasksRequest;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.simulation.cluster.SimulatedBroker;
@@ -118,7 +118,11 @@ final class Scenario {
 
     void createQueueWithTasks(String queue, int partitionCount, QueueSettings.Builder settings, int taskCount) {
         Request.Builder creation = Request.newBuilder();
-        creation.getCreateQueueBuilder().setQueue(queue).setOrderingGroup(queue).setPartitionCount(partitionCount).setSettings(settings);
+        creation.getCreateQueueBuilder()
+                .setQueue(queue)
+                .setOrderingGroup(queue)
+                .setPartitionCount(partitionCount)
+                .setSettings(settings);
         callSuccessfully(creation);
         enqueueToQueue(queue, taskCount);
     }

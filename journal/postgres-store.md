@@ -115,3 +115,15 @@ throughput falls until the backlog has drained.
 With 0.4.0 on PostgreSQL 15 and JDK 25, 30,000 tasks/s had a dispatch p50 of 5.6 ms and a p99 of 25 ms. The three database servers took 5.0 cores and the brokers 4.0.
 Building the sorted indexes of cached commits and looking keys up in them took 29% of a broker's database threads. A Get now uses a hash index, and only a Scan
 builds a sorted one. The figures precede that change, which was not timed.
+
+## Figures of 0.4.0
+
+These figures of 0.4.0 are for the `peer` workload on PostgreSQL 15, with two standbys, a quorum commit, 4 GB of `shared_buffers` and preallocated log segments. The database and 3 brokers,
+with one client thread each, shared 12 cores and one disk of a 32-vCPU AMD EPYC virtual machine without steal. Each row is one run.
+
+| Offered tasks/s | Measured for | Dispatch p50 / p99 (ms) | Brokers' CPU per task (µs) | Database's CPU per task (µs) |
+|---|---|---|---|---|
+| 10,000, on new JVMs | 6 s | 4.6 / 16 | 376 | Not measured |
+| 30,000 | 8 s | 5.6 / 25 | 134 | 168 |
+
+[The manual](../docs/postgresql.md#speed) has the command.

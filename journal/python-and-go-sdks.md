@@ -10,7 +10,7 @@ of receipts. Each further SDK is a further copy of that logic, so the aim was th
 | Option | Assessment |
 |---|---|
 | The gRPC stream | Not built. It is the fastest: the TypeScript SDK handles 31,000 tasks/s with 19 µs of CPU each. That SDK has about 4,000 lines, much of them for credits, lease notices, claims, heartbeats and route hints. It also needs generated code, and gRPC and protobuf libraries whose versions must fit the application's. |
-| Unary gRPC | Not built. It has the same dependencies, and like HTTP one call per completion. On the broker, it costs 181 µs per task against 199 µs for HTTP ([by interface](../docs/interfaces-performance.md)). |
+| Unary gRPC | Not built. It has the same dependencies, and like HTTP one call per completion. On the broker, it costs 181 µs per task against 199 µs for HTTP ([by interface](figures-of-0.4.md#interfaces)). |
 | HTTP/1.1 with JSON | Chosen. Go needs only its standard library, and Python only aiohttp. A new field of the API is one line. |
 
 Enqueues of different keys share `POST /v1/tasks`, so only completions cost a request each.

@@ -80,7 +80,7 @@ thread. With a thread per group, a fill of 43 s at 30,000 tasks/s had no such de
 
 ## Latency in a cluster
 
-[The manual](../docs/retention.md#latency-without-the-page-cache) has the figures of commit 9db4f77. With 25 million tasks and 0.97 reads per task,
+[Figures of 0.4](figures-of-0.4.md#latency-without-the-page-cache) has the figures of commit 9db4f77. With 25 million tasks and 0.97 reads per task,
 the p50 rose from 2.9 to 9.9 ms. The cause was not traced. The disk of a like VM served 15,000 random reads/s to one thread, 52,000 to eight and
 85,000 to 32, through one queue. In the run it also wrote 385 MB/s and read 320 MB/s, against 158 and 1 when empty. Look-ups explain only 120 MB/s
 of the reads, so the three replicas were probably merging the loaded segments. More threads per request were not timed.

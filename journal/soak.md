@@ -40,7 +40,7 @@ descriptors, live heap and disk were level too, but its allocations through `mal
 |---|---|
 | 6f5ada7, 14 minutes at 8,000 tasks/s, at a load average of up to 129 | G1-G5 held for 6,130,249 tasks through 45 faults; 1,025,526 enqueues failed. One manual trim returned 263 MiB of a replica's memory. |
 | `peer` for 25 s on an idle machine, once without a trim and once with one every 5 s | p99 5.6 and 5.8 ms; p99.9 9.1 and 10.1 ms |
-| 9db4f77, one hour, with a trim every minute on the store nodes | In the [manual](../docs/testing.md#soak). A replica's resident memory rose by about 3 MiB a minute in the last half hour, instead of 11. |
+| 9db4f77, one hour, with a trim every minute on the store nodes | In the [figures of 0.4](figures-of-0.4.md#soak). A replica's resident memory rose by about 3 MiB a minute in the last half hour, instead of 11. |
 
 The replica's live heap rose from 1,058 MiB in minute 22 to 1,281 MiB in minute 57. The script keeps only the total of each class histogram, so it is not known whether
 this is a leak or buffers that grow to a bound. The next run should keep the histograms.

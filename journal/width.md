@@ -7,7 +7,7 @@ the workload field `api`, a completion latency, and `--case`, which runs many sh
 
 The figures below are indications from a shared VM with a load average of 45 to 70, with the servers on 8 cores. They compare values
 within one run, or shares of a profile, because absolute times there varied threefold.
-[Performance by interface](../docs/interfaces-performance.md) has the figures of an idle machine.
+[Performance by interface](figures-of-0.4.md#interfaces) has the figures of an idle machine.
 
 ## A long poll held its tasks for four commits
 

@@ -31,14 +31,20 @@ class DataLossSimulationTest {
     @Test
     void losesOnlyWhatTheLostCommitsHeld() {
         int undoneRequestCount = 0;
+        int historyChangeCount = 0;
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             try {
-                undoneRequestCount += new SeededRun(seed).runLosses();
+                var run = new SeededRun(seed);
+                undoneRequestCount += run.runLosses();
+                historyChangeCount += run.feeds.stream()
+                        .mapToInt(FeedLossClient::getHistoryChangeCount)
+                        .sum();
             } catch (RuntimeException | AssertionError failure) {
                 throw new AssertionError("replay with -DfirstSeed=" + seed + " -DseedCount=1: " + failure, failure);
             }
         }
         assertTrue(undoneRequestCount >= SEED_COUNT, "the losses undid " + undoneRequestCount + " requests");
+        assertTrue(historyChangeCount >= SEED_COUNT / 4, "the losses ended " + historyChangeCount + " cursors");
     }
 
     private static final class SeededRun {
@@ -46,6 +52,8 @@ class DataLossSimulationTest {
         private final int shardCount;
         private final double storeFaultRate;
         private SimulatedCluster cluster;
+        private final List<FeedLossClient> feeds = List.of(
+                new FeedLossClient(this::sendRequest, "group-0"), new FeedLossClient(this::sendRequest, "group-1"));
 
         SeededRun(long seed) {
             scheduler = new Scheduler(seed, null);
@@ -63,9 +71,11 @@ class DataLossSimulationTest {
                     scheduler.getRandom().split());
             for (int lossIndex = 0; lossIndex < LOSS_COUNT; lossIndex++) {
                 run.runSteps(scheduler.getRandom().nextInt(60));
+                readFeeds();
                 long safeNanos = scheduler.getTimeNanos();
                 int safeWriteCount = cluster.getStore().getAppliedWrites().size();
                 run.runSteps(scheduler.getRandom().nextInt(100));
+                readFeeds();
                 var affectedShards = new BitSet();
                 // A further loss or a crash can interrupt the reconciliation.
                 do {
@@ -73,14 +83,20 @@ class DataLossSimulationTest {
                     while (scheduler.drawChance(0.5)) restartBroker();
                 } while (scheduler.drawChance(0.3));
                 assertTrue(scheduler.runUntil(cluster::isSettled, 120 * SECOND), "the reconciliation does not end");
+                feeds.forEach(feed -> feed.recordLoss(affectedShards));
                 run.continueAfterLoss(new DataLoss(safeNanos, affectedShards::get));
             }
             run.runSteps(50);
             run.finishRun();
+            readFeeds();
             assertTrue(
                     cluster.getState().isDrained(),
                     () -> "tasks remain: " + cluster.getState().getLiveTasks());
             return run.countUndoneRequests();
+        }
+
+        private void readFeeds() {
+            feeds.forEach(feed -> feed.readEvents(cluster.getState(), shardCount));
         }
 
         private BitSet rollBackShards(int safeWriteCount) {

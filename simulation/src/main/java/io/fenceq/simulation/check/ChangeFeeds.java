@@ -30,6 +30,7 @@ final class ChangeFeeds implements Invariant {
 
     private final CommittedState state;
     private final Map<Integer, Long> previousTimesByShard = new HashMap<>();
+    private final Map<Long, Long> reportedVersionsByGroupId = new HashMap<>();
 
     ChangeFeeds(CommittedState state) {
         this.state = state;
@@ -43,6 +44,10 @@ final class ChangeFeeds implements Invariant {
             long groupId = change.task().queue.getGroup().getGroupId();
             FeedRecord record = state.feeds.getRecord(shard.id, groupId);
             FeedSettings settings = record.getSettings();
+            checkInvariant(
+                    settings.getVersion() >= reportedVersionsByGroupId.getOrDefault(groupId, 0L) || !change.isNew(),
+                    "%s was created without the reported settings of its feed",
+                    change.task());
             // The commit that changes the settings can have transitions before that change.
             if (!settings.equals(state.feeds
                     .replacedRecordsByGroupId
@@ -132,6 +137,7 @@ final class ChangeFeeds implements Invariant {
                     .getEventRetentionMillis();
             long minVersion = before.getFeed().getVersion()
                     + (retentionMillis == before.getFeed().getRetentionMillis() ? 0 : 1);
+            reportedVersionsByGroupId.merge(group.getGroupId(), minVersion, Math::max);
             for (int partition = 0; partition < before.getPartitionCount(); partition++) {
                 FeedRecord record = state.feeds.getRecord(
                         (group.getFirstShard() + partition) % state.shards.size(), group.getGroupId());

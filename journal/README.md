@@ -11,6 +11,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Delayed copies of an operator's change](delayed-changes.md) | A retried change that arrives after a newer one |
 | [A repair by filter that meets its own effects](repair-by-filter.md) | Paging through an index that the repair changes |
 | [Steps, scheduled tasks and wall-clock timers](steps-and-schedules.md) | Follow-ups that keep their position, and tasks that wait without one |
+| [The change feed, results, signals and corrections](change-feed.md) | Offsets that show a gap, waits without polling, and a new idempotency key |
 | [Backup and restore](backup.md) | One file for both stores, and no reused fencing token |
 | [Splits](splits.md) | More partitions for a live group: keys move when idle, and no row moves |
 | [Shard moves](shard-moves.md) | A seal as the only commit point, and the layout in the membership view |

@@ -95,7 +95,7 @@ public final class PartitionLimiter {
         updateSharedPools();
         leavePoolIfSkipped();
         for (PermitPool pool : getRemainingPools()) {
-            if (!pool.isAvailable()) {
+            if (!pool.isAvailableTo(this)) {
                 pool.suspend(this);
                 return false;
             }
@@ -139,7 +139,12 @@ public final class PartitionLimiter {
 
     /** Returns whether the partition would lose its permit unless its credit waits for it. */
     public boolean needsHeldCredit() {
-        return isSkipped || allPools.context.getNanos() < creditWaitEndNanos;
+        return isSkipped || isCreditWaiting();
+    }
+
+    /** Returns whether a rare credit waits for a permit even after a refusal. */
+    boolean isCreditWaiting() {
+        return allPools.context.getNanos() < creditWaitEndNanos;
     }
 
     private void requestPermits(PermitPool pool, long demandCount, long maxWaitNanos) {

@@ -53,6 +53,7 @@ abstract class PermitPool {
     private long persistenceEndNanos;
 
     private boolean isPersisting;
+    private boolean isLedgerCounting;
     private long demandStartNanos;
     private long maxServedTurn = -1;
     private long keepDeadlineNanos;
@@ -86,7 +87,13 @@ abstract class PermitPool {
 
     /** Returns whether there is a permit, or one may arrive within a round trip. */
     boolean isAvailable() {
-        return hasPermit() || ((isPersisting || context.getNanos() >= retryNanos) && !isResponseOverdue());
+        return hasPermit() || (context.getNanos() >= retryNanos && !isResponseOverdue());
+    }
+
+    /** Like {@link #isAvailable}, but a refusal that the pool repeats does not count for a limiter that waits for that. */
+    boolean isAvailableTo(PartitionLimiter limiter) {
+        return isAvailable()
+                || (isPersisting && !isResponseOverdue() && (isLedgerCounting || limiter.isCreditWaiting()));
     }
 
     /** Returns whether a permit has gone to a limiter whose turn is after that of {@code limiter}. */
@@ -211,7 +218,9 @@ abstract class PermitPool {
         isPersisting = grantedCount == 0
                 && demandCount > 0
                 && response.filter(this::isWorthRepeating).isPresent();
+        isLedgerCounting = response.map(PermitResponse::getIsCounting).orElse(false);
         if (!isPersisting) wakeAwaitingLimiters();
+        else if (!isLedgerCounting) wakeLimitersWithoutWaitingCredit();
         advance();
     }
 
@@ -224,6 +233,15 @@ abstract class PermitPool {
         isPersisting = false;
         demandCount = 0;
         wakeLimiters(awaitingLimiters, awaitingLimiters.size());
+    }
+
+    /** The polls and free workers of other partitions must not wait with a rare credit. */
+    private void wakeLimitersWithoutWaitingCredit() {
+        for (var entry : new TreeMap<>(awaitingLimiters).entrySet()) {
+            if (entry.getValue().isCreditWaiting()) continue;
+            awaitingLimiters.remove(entry.getKey());
+            entry.getValue().wake();
+        }
     }
 
     private static void wakeLimiters(NavigableMap<Long, PartitionLimiter> limiters, int maxCount) {

@@ -48,6 +48,7 @@ import org.slf4j.LoggerFactory;
 
 /** One node of the built-in store: a replica of every group, and one port for its peers and clients. */
 public final class StoreNode implements AutoCloseable {
+    private static final int MIN_CORE_COUNT_FOR_CLIENT_LOOP = 8;
     private static final Logger LOG = LoggerFactory.getLogger(StoreNode.class);
 
     private static final String STATE_DIRECTORY = "state";
@@ -118,6 +119,21 @@ public final class StoreNode implements AutoCloseable {
         }
     }
 
+    /**
+     * Clients share the thread of the group that this node normally leads, so their requests need no hand-off. But that thread
+     * would be the limit of a store with one group and many cores. See journal/store-throughput.md.
+     */
+    private EventLoop selectClientEventLoop(List<EventLoop> groupLoops, List<String> nodeNames) {
+        if (groupCount == 1 && Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT_FOR_CLIENT_LOOP) {
+            EventLoop clientLoop = EventLoops.createEventLoop("fenceq-clients");
+            addResource(() -> EventLoops.stopEventLoop(clientLoop));
+            return clientLoop;
+        }
+        return groupLoops.get(PreferredLeaders.listGroups(options.nodeName(), groupCount, nodeNames).stream()
+                .findFirst()
+                .orElse(0));
+    }
+
     /** An empty node learns the group count of an existing cluster from its peers, and then starts again with it. */
     private void handleConsensusError(Throwable cause) {
         if (options.groupCount() == StoreNodeOptions.AUTOMATIC_GROUP_COUNT
@@ -169,11 +185,7 @@ public final class StoreNode implements AutoCloseable {
                 .mapToObj(group -> EventLoops.createEventLoop("fenceq-group-" + group))
                 .toList();
         addResource(() -> eventLoops.forEach(EventLoops::stopEventLoop));
-        // Clients share the thread of the group that this node normally leads, so their requests need no hand-off.
-        EventLoop eventLoop =
-                eventLoops.get(PreferredLeaders.listGroups(options.nodeName(), groupCount, nodeNames).stream()
-                        .findFirst()
-                        .orElse(0));
+        EventLoop eventLoop = selectClientEventLoop(eventLoops, nodeNames);
         ConsensusOptions consensusOptions = new ConsensusOptions(
                 path.resolve(RAFT_DIRECTORY),
                 options.nodeName(),

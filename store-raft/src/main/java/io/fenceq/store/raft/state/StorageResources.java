@@ -114,8 +114,7 @@ public final class StorageResources implements AutoCloseable {
     public void allocateAllBuffers() {
         for (int round = 0; round < maxBufferCount; round++) {
             for (int group = 0; group < groupCount; group++) unusedBuffers.add(new MutationBuffer(getBufferBytes()));
-            // After a young collection of all buffers, the collector would expect as much again, and do full ones for a
-            // while.
+            // After a young collection of all buffers, the collector would expect as much again, and do full ones for a while.
             System.gc();
         }
     }

@@ -16,8 +16,8 @@ public final class RaftLibrary {
         // The library sizes its timer and callback pools by this value. They carry only heartbeats and elections.
         System.setProperty("jraft.available_processors", "2");
         // By default each thread pools 256 request buffers, and each keeps the size of its largest request, up to 4
-        // MiB. Without a pool, they are 40% of a leader's garbage.
-        System.setProperty("jraft.max_collector_size_per_thread", "8");
+        // MiB.
+        System.setProperty("jraft.max_collector_size_per_thread", "0");
         // Protobuf warns about each of the library's old generated classes.
         PROTOBUF_LOGGER.setLevel(Level.SEVERE);
         try {

@@ -3,6 +3,7 @@ package io.fenceq.store.raft.consensus.host;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.store.raft.consensus.RecordVisitor;
 import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
 import io.fenceq.store.raft.consensus.StatePosition;
 import io.fenceq.store.raft.consensus.common.IoAction;
@@ -79,6 +80,14 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer> {
     }
 
     /** Returns the position of the value in the list. */
+    /** A command is mostly padding, so it is compressed even if it is alone in its entry. */
+    @Override
+    public void findRecords(ByteBuffer command, RecordVisitor visitor) {
+        int recordBytes = 256;
+        for (int offset = command.position(); offset + recordBytes <= command.limit(); offset += recordBytes)
+            visitor.visitRecord(command.arrayOffset() + offset, recordBytes, 0);
+    }
+
     @Override
     public Integer applyCommand(ByteBuffer command) {
         beforeApply.run();

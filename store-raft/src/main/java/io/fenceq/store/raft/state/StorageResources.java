@@ -109,12 +109,15 @@ public final class StorageResources implements AutoCloseable {
 
     /**
      * Allocates the buffers of all groups, and moves them to the old generation. A young collection would otherwise copy each new
-     * one, which stops all replicas at once for up to hundreds of milliseconds, just when the load rises.
+     * one, which stops all replicas at once for up to hundreds of milliseconds, just when the load rises. It does nothing in
+     * a heap that starts small, where memory matters more.
      */
     public void allocateAllBuffers() {
+        if (Runtime.getRuntime().totalMemory() < Runtime.getRuntime().maxMemory() / 4 * 3) return;
         for (int round = 0; round < maxBufferCount; round++) {
             for (int group = 0; group < groupCount; group++) unusedBuffers.add(new MutationBuffer(getBufferBytes()));
-            // After a young collection of all buffers, the collector would expect as much again, and do full ones for a while.
+            // After a young collection of all buffers, the collector would expect as much again, and do full ones for a
+            // while.
             System.gc();
         }
     }

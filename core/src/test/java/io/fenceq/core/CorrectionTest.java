@@ -2,12 +2,14 @@ package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.v1.TaskState;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +56,29 @@ class CorrectionTest {
     void unchangedPayloadKeepsTheIdempotencyKey() {
         broker.call(createCorrection("payload of a"));
         assertEquals(original.getIdempotencyKey(), broker.leaseTask("a").getIdempotencyKey());
+    }
+
+    @Test
+    void correctionThatARestoreHasUndoneGetsTheSameKeyAgain() {
+        var snapshot = broker.takeSnapshot();
+        broker.call(createCorrection("right"));
+        LeasedTask lost = broker.leaseTask("a");
+        broker.restoreShards(snapshot, shard -> true);
+        broker.call(createCorrection("right"));
+        LeasedTask repeated = broker.leaseTask("a");
+        assertEquals(lost.getIdempotencyKey(), repeated.getIdempotencyKey());
+        assertTrue(repeated.getAttempt() > lost.getAttempt());
+    }
+
+    @Test
+    void purgeThatHasBegunCancelsTheCorrectedTask() {
+        String purge =
+                "repair_tasks {queue: 'payouts' all_states: true action: CANCEL successors: RELEASE_SUCCESSORS page_size: 1 page_token: '%s'}";
+        String pageToken = broker.call(purge.formatted("")).getRepairTasks().getNextPageToken();
+        broker.call(createCorrection("right"));
+        while (!pageToken.isEmpty())
+            pageToken = broker.call(purge.formatted(pageToken)).getRepairTasks().getNextPageToken();
+        assertEquals(TaskState.CANCELLED, broker.getTask("payouts", "a").getState());
     }
 
     @Test

@@ -82,6 +82,23 @@ class SignalTest {
     }
 
     @Test
+    void restoreKeepsTheWaitAndEarlierSignals() {
+        broker.enqueueTasks("charges", "account", "a", "b");
+        awaitSignal(broker.leaseTask("a"));
+        broker.call(createSignal("b", "settled", "ok"));
+        var snapshot = broker.takeSnapshot();
+        broker.call(createSignal("a", "settled", "ok"));
+        broker.restoreShards(snapshot, shard -> true);
+        assertEquals(List.of(), broker.leaseTasks());
+        assertFalse(
+                broker.call(createSignal("a", "settled", "ok")).getSendSignal().getDuplicate());
+        broker.completeTask(leaseStep("a"));
+        awaitSignal(broker.leaseTask("b"));
+        broker.advanceMillis(1_100); // An attempt that follows skipped ones can be delayed by 1 s.
+        assertEquals(SETTLED, leaseStep("b").getSignal());
+    }
+
+    @Test
     void signalDoesNotEndAPause() {
         broker.enqueueTasks("charges", "account", "a");
         LeasedTask task = broker.leaseTask("a");

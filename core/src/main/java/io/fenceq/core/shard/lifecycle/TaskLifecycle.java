@@ -174,6 +174,9 @@ public final class TaskLifecycle implements DeadlineHandler {
             requireNonNull(findKey(task)).replaceSuccessorPointer(task);
         } else if (task.getState() == TaskState.READY) {
             if (wasCopyable) partitions.getPartition(task).readyTasks.replacePointers(task);
+        } else if (task.getState() == TaskState.LEASED) {
+            // The lease budget must count the larger record.
+            setState(task, TaskState.LEASED, task.record.deadlineMillis);
         } else if (wasAwaiting && !SignalRecords.isAwaiting(task.record.signals) && !task.hasLostStep()) {
             makeRunnable(task, toRetryDeadline(task, 0));
         }

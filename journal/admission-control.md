@@ -84,3 +84,9 @@ capacity. Cluster figures below are of one run each on an idle 32-vCPU VM, with 
 - The model's cold start of 3 s fails on 6 of 100 seeds with jitter, and on 3 without. The latter have no refusal in time, because the flood detector
   leaves out a probe's samples but not its starts. Leaving out both gave 5 and 0 failures, after the release's source was frozen.
 - Moving shards during a general overload has not been measured. The output of the last benchmark was lost to its timeout.
+
+## A probe at the onset of an overload
+
+One of 100 seeds of the cold start still refused after 12 s, and four needed 11 s. In the traced one, the first probe ended after two rounds, both of which waited behind the completions of the
+first burst, and set the base to 245 instead of 19 ms. The window then admitted 2 s of the slow store's work. A result above the current target now needs four rounds, as a high result of a
+bulk probe already did. The slowest of the 100 seeds then took 9 s.

@@ -98,7 +98,7 @@ final class BaseLatencyProbe {
         if (elapsedNanos < MIN_ROUND_NANOS + meanNanos) return null;
         boolean isPrecise = Math.max(round.regularCount, elapsedNanos / MIN_ROUND_NANOS) >= PRECISE_SAMPLE_COUNT;
         if (needsPrecision && !isPrecise) return null;
-        boolean isUnconfirmed = needsPrecision && meanNanos > maxExpectedNanos && roundCount < CONFIRMING_ROUND_COUNT;
+        boolean isUnconfirmed = meanNanos > maxExpectedNanos && roundCount < CONFIRMING_ROUND_COUNT;
         if (previousRound == null || isUnconfirmed || meanNanos < FALLING_FACTOR * previousRound.getMeanNanos()) {
             startRound(round);
             return null;

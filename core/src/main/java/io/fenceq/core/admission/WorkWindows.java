@@ -147,8 +147,9 @@ final class WorkWindows {
         }
         if (probe.isRunning()) {
             boolean isBulkProbe = probe.isWithholdingBulk();
-            Sample result =
-                    probe.pollResult(hasRegularWork, isBulkProbe && bulk.isYielding(), bulk.getMaxExpectedProbeNanos());
+            boolean needsPrecision = isBulkProbe && bulk.isYielding();
+            double maxExpectedNanos = needsPrecision ? bulk.getMaxExpectedProbeNanos() : (double) total.getTargetNanos();
+            Sample result = probe.pollResult(hasRegularWork, needsPrecision, maxExpectedNanos);
             if (result != null) {
                 total.setBaseLatency(result.getMeanNanos());
                 if (isBulkProbe) bulk.recordProbe(result);

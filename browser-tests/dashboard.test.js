@@ -928,31 +928,6 @@ test("exports every metric that the alert rules and the Grafana dashboard use", 
   execFileSync("promtool", ["check", "rules", rulesFile]);
 });
 
-test("shows a lost broker, a failed replica and the loss of the store's majority", async () => {
-  await usePage(cluster.adminToken, async (page) => {
-    await page.getByRole("link", { name: "Cluster", exact: true }).click();
-    await page.getByText("1,024 of 1,024 shards").waitFor();
-    await page.getByText("healthy").waitFor();
-    killNode("broker-1");
-    await page.getByRole("row", { name: /broker-1 lost/ }).waitFor();
-    await page.getByText("degraded").waitFor();
-    killNode("store-2");
-    await page.getByRole("row", { name: /store-2 unreachable/ }).waitFor();
-    await page.getByText("1,024 of 1,024 shards").waitFor();
-    await saveScreenshot(page, "cluster");
-    assert.match(
-      removeMeasuredSlowFaults(readFailedStatus()),
-      /DEGRADED: (\d+ of 1024 shards are not serving; )?broker broker-1 is lost; store replica store-2 is unreachable$/m,
-    );
-
-    killNode("store-1");
-    await page.getByText("The cluster cannot serve requests.").waitFor();
-    await page.getByText(/^0 of 1,024 shards/).waitFor();
-    await saveScreenshot(page, "cluster-unavailable");
-    assert.match(readFailedStatus(), /UNAVAILABLE: the store confirmed no commit/);
-  });
-});
-
 test("corrects a blocked task, signals its next step, and shows its result and its events", async () => {
   await createBlockedKey("wires", "sender-1", ["wire-81"], "unknown IBAN");
   const { orderingGroup } = await callApi("GET", "queues/wires");
@@ -989,4 +964,30 @@ test("corrects a blocked task, signals its next step, and shows its result and i
   assert.match(logs.join(""), /repairTask.*wire-81.*payloadSize/);
   assert.match(logs.join(""), /getTask\b.*wire-81/);
   assert.doesNotMatch(logs.join(""), /corrected IBAN|approved/);
+});
+
+// It stops most of the store, so it is the last test.
+test("shows a lost broker, a failed replica and the loss of the store's majority", async () => {
+  await usePage(cluster.adminToken, async (page) => {
+    await page.getByRole("link", { name: "Cluster", exact: true }).click();
+    await page.getByText("1,024 of 1,024 shards").waitFor();
+    await page.getByText("healthy").waitFor();
+    killNode("broker-1");
+    await page.getByRole("row", { name: /broker-1 lost/ }).waitFor();
+    await page.getByText("degraded").waitFor();
+    killNode("store-2");
+    await page.getByRole("row", { name: /store-2 unreachable/ }).waitFor();
+    await page.getByText("1,024 of 1,024 shards").waitFor();
+    await saveScreenshot(page, "cluster");
+    assert.match(
+      removeMeasuredSlowFaults(readFailedStatus()),
+      /DEGRADED: (\d+ of 1024 shards are not serving; )?broker broker-1 is lost; store replica store-2 is unreachable$/m,
+    );
+
+    killNode("store-1");
+    await page.getByText("The cluster cannot serve requests.").waitFor();
+    await page.getByText(/^0 of 1,024 shards/).waitFor();
+    await saveScreenshot(page, "cluster-unavailable");
+    assert.match(readFailedStatus(), /UNAVAILABLE: the store confirmed no commit/);
+  });
 });

@@ -9,6 +9,7 @@ import io.fenceq.core.BrokerStatus;
 import io.fenceq.core.membership.Placement;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.core.metrics.LatencyHistogram;
+import io.fenceq.core.monitoring.HotPartition;
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.StoreReplica;
@@ -70,15 +71,15 @@ final class MetricsPage {
             if (member.name().equals(status.name()))
                 addSlowNode("broker", member.name(), Placement.getSlowReason(member));
         }
-        core.findHotPartition()
-                .ifPresent(partition -> addFractionalGauge(
-                        "fenceq_hot_partition_utilization",
-                        "The estimated share of a core that the busiest partition takes at its owner. A partition can use one core at most.",
-                        partition.utilization(),
-                        "group",
-                        partition.group(),
-                        "partition_count",
-                        Integer.toString(partition.partitionCount())));
+        HotPartition partition = core.findHotPartition().orElse(new HotPartition("", 0, 0));
+        addFractionalGauge(
+                "fenceq_hot_partition_utilization",
+                "The estimated share of a core that the busiest partition takes at its owner. A partition can use one core at most.",
+                partition.utilization(),
+                "group",
+                partition.group(),
+                "partition_count",
+                Integer.toString(partition.partitionCount()));
         core.getReplicas().forEach(this::addReplica);
         core.getReplicaSets().forEach(this::addReplicaSet);
     }

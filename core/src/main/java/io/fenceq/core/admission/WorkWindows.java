@@ -148,7 +148,8 @@ final class WorkWindows {
         if (probe.isRunning()) {
             boolean isBulkProbe = probe.isWithholdingBulk();
             boolean needsPrecision = isBulkProbe && bulk.isYielding();
-            double maxExpectedNanos = needsPrecision ? bulk.getMaxExpectedProbeNanos() : (double) total.getTargetNanos();
+            double maxExpectedNanos =
+                    needsPrecision ? bulk.getMaxExpectedProbeNanos() : (double) total.getTargetNanos();
             Sample result = probe.pollResult(hasRegularWork, needsPrecision, maxExpectedNanos);
             if (result != null) {
                 total.setBaseLatency(result.getMeanNanos());

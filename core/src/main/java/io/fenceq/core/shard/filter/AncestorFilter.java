@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class AncestorFilter {
     private static final long MIN_LOAD_INTERVAL_NANOS = 100 * MILLISECOND;
     private static final long IDLE_TIMEOUT_NANOS = 600 * SECOND;
-    /** About 32,000 hashes, which take the owner up to 2 ms. */
-    private static final int MAX_PAGE_SEGMENTS = 32;
+    /** About 200,000 hashes, for several milliseconds of the owner. The enqueues that go to the ancestor meanwhile slow each further round trip. */
+    private static final int MAX_PAGE_SEGMENTS = 200;
 
     private final Context context;
     private final ForeignShardReader reader;
@@ -82,7 +82,7 @@ public final class AncestorFilter {
         return summary.getTaskIdFloor();
     }
 
-    /** Call when the ancestor has passed on a request that a later summary might have excluded. */
+    /** Call when a request must visit the ancestor, which a later summary might have excluded. */
     public void loadIfDue(int partitionCount) {
         if (partitionCount > knownPartitionCount) schedule = new SummarySchedule(MIN_LOAD_INTERVAL_NANOS);
         knownPartitionCount = Math.max(knownPartitionCount, partitionCount);

@@ -65,16 +65,18 @@ final class KeyCustody {
      * whether an ancestor may have a row on which the request depends. See Passage.has_moved for {@code hasMoved}.
      */
     boolean checkAncestors(Predicate<AncestorFilter> mayHaveRows, boolean hasMoved) {
-        List<AncestorFilter> filters = shard.splits.getAncestorFilters(group);
         if (operation.request.hasPassage()) {
             shard.tenure.skipTaskIds(operation.request.getPassage().getTaskIdFloor());
-            if (group.getHasFilteredKeys()) filters.forEach(filter -> filter.loadIfDue(group.getPartitionCount()));
+
             return true;
         }
+        List<AncestorFilter> filters = shard.splits.getAncestorFilters(group);
         for (int index = 0; index < filters.size(); index++) {
             AncestorFilter filter = filters.get(index);
             if (!filter.coversPartition(partition) || mayHaveRows.test(filter)) {
                 shard.context.metrics.increment(Counter.ANCESTOR_REFERRALS);
+                if (group.getHasFilteredKeys())
+                    filters.forEach(ancestor -> ancestor.loadIfDue(group.getPartitionCount()));
                 operation.replyNow(ShardResponse.newBuilder()
                         .setRejection(Rejection.ANCESTORS_FIRST)
                         .setPassage(Passage.newBuilder().setHasMoved(hasMoved))

@@ -159,6 +159,7 @@ final class ClientStream implements SessionStream, ClientListener {
         writer.close();
         List.copyOf(cancellationsByPollId.values()).forEach(Runnable::run);
         if (session != null) session.close();
+if (workerHints != null) workerHints.close();
         gateway.removeStream(this);
     }
 
@@ -268,7 +269,7 @@ final class ClientStream implements SessionStream, ClientListener {
         inputThrottle.disableThrottling();
         session = new StreamSession(gateway.pools, this, subscription);
         if (subscription.hasRouting()) {
-            workerHints = new WorkerHints(session, subscription.getRouting(), gateway.advertisedOwners);
+            workerHints = new WorkerHints(session, subscription, gateway);
         }
         if (isGoingAway) session.stop();
         return null;

@@ -1,5 +1,7 @@
 package io.fenceq.core.gateway;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.access.AuditListener;
@@ -59,6 +61,10 @@ public final class Gateway implements Role {
     final WorkerPools pools;
     final AdvertisedOwners advertisedOwners;
 
+/** The workers' streams that take hints, at all gateways of the broker. */
+final Multiset<List<String>> routedStreamsBySelectors;
+
+
     private final FrameWriter.Outbox outbox;
     final PendingRequestLimit admission;
     final QueueShares queueShares;
@@ -104,7 +110,8 @@ public final class Gateway implements Role {
         directory = identity.index == 0
                 ? new QueueDirectory(router, executor)
                 : new QueueDirectory(router, identity.gateways.get(0).directory.prefetcher);
-        pools = new WorkerPools(router, directory, outputBudget);
+        routedStreamsBySelectors = identity.index == 0 ? ConcurrentHashMultiset.create() : identity.gateways.get(0).routedStreamsBySelectors;
+pools = new WorkerPools(router, directory, outputBudget);
         router.setListener(pools);
         advertisedOwners = new AdvertisedOwners(router.membership, context.layout.getShardCount());
 

@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway;
 
+import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.core.gateway.dispatch.StreamSession;
 import io.fenceq.protocol.v1.BrokerIdentity;
 import io.fenceq.protocol.v1.ShardOwners;
@@ -21,24 +22,33 @@ final class WorkerHints {
     private static final int MAX_STREAMS = 32;
 
     /** So many workers cover all brokers with one stream each. Further streams would only add heartbeats. */
-    private static final int MIN_SESSIONS_OF_LARGE_POOL = 32;
+    private static final int MIN_SESSIONS_OF_LARGE_POOL = 64;
 
     /** In checks of 100 ms. With the SDKs' own delay, a returning broker gets its workers back at about the pace of its shards. */
     private static final int MAX_RETURN_DELAY_CHECKS = 30;
 
     private final StreamSession session;
     private final WorkerRouting routing;
-    private final AdvertisedOwners advertisedOwners;
+    private final List<String> selectors;
+private final Gateway gateway;
+private final AdvertisedOwners advertisedOwners;
     private @Nullable ShardOwners checkedOwners;
     private @Nullable Set<Long> checkedPoolOwners;
     private @Nullable WorkerHint sentHint;
     private int checksUntilReturn;
 
-    WorkerHints(StreamSession session, WorkerRouting routing, AdvertisedOwners advertisedOwners) {
-        this.session = session;
-        this.routing = routing;
-        this.advertisedOwners = advertisedOwners;
-    }
+    WorkerHints(StreamSession session, Subscription subscription, Gateway gateway) {
+this.session = session;
+this.gateway = gateway;
+routing = subscription.getRouting();
+selectors = List.copyOf(subscription.getQueuesList());
+advertisedOwners = gateway.advertisedOwners;
+gateway.routedStreamsBySelectors.add(selectors);
+}
+
+void close() {
+gateway.routedStreamsBySelectors.remove(selectors);
+}
 
     @SuppressWarnings("ReferenceEquality") // Both inputs are replaced when they change, and this runs often.
     void sendHintIfChanged() {
@@ -74,7 +84,7 @@ final class WorkerHints {
 
     private List<BrokerIdentity> selectBrokers(ShardOwners owners, List<BrokerIdentity> candidates) {
         boolean isPoolEverywhere = candidates.size() == owners.getBrokersCount()
-                && session.pool.countSessions() >= MIN_SESSIONS_OF_LARGE_POOL;
+                && gateway.routedStreamsBySelectors.count(selectors) >= MIN_SESSIONS_OF_LARGE_POOL;
         int maxStreamCount = Math.min(MAX_STREAMS, routing.getSlotCount() / MIN_SLOTS_PER_STREAM);
         if (!isPoolEverywhere && candidates.size() <= maxStreamCount) return candidates;
         if (includesPreferredBroker(candidates)) return List.of();

@@ -114,9 +114,7 @@ public final class WorkerPool {
         subscriptions = new PoolSubscriptions(pools, this);
     }
 
-    public int countSessions() {
-        return sessionCount;
-    }
+    
 
     boolean hasAnnouncedTasks() {
         return !announcingOwners.isEmpty() || !slowOwners.isEmpty();

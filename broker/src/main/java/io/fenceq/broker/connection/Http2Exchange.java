@@ -122,6 +122,15 @@ public final class Http2Exchange extends Exchange {
         handler.flush(context);
     }
 
+    /** See {@link Http2Handler#flushLazily}. */
+    public void flushLazily() {
+        handler.flushLazily(context);
+    }
+
+    public boolean sharesConnection() {
+        return handler.connection().numActiveStreams() > 1;
+    }
+
     /** Finishes the response. Does nothing if the exchange is answered or has ended. */
     public void sendTrailers(Http2Headers trailers) {
         if (tryAnswer()) endAfterWrite(writeHeadersFrame(trailers, /* isLast= */ true));

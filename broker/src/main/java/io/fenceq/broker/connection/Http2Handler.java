@@ -25,6 +25,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Serves each stream of an HTTP/2 connection as an {@link Http2Exchange}. */
@@ -33,11 +34,15 @@ final class Http2Handler extends Http2ConnectionHandler {
     /** The flow-control window for the input of each stream, and of the connection. */
     private static final int WINDOW_BYTES = 1 << 20;
 
+    /** With the gateway's own delays, a stream still gets its frame every 500 ms. */
+    private static final long LAZY_FLUSH_MILLIS = 50;
+
     final ClientConnection clientConnection;
 
     private final Consumer<Exchange> service;
     private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
     private boolean isFlushScheduled;
+    private boolean isLazyFlushScheduled;
 
     private Http2Handler(
             Builder builder, Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
@@ -85,6 +90,20 @@ final class Http2Handler extends Http2ConnectionHandler {
             isFlushScheduled = false;
             flush(context);
         });
+    }
+
+    /** Flushes soon, so that the output can share a packet with that of the connection's other streams. */
+    void flushLazily(ChannelHandlerContext context) {
+        if (isLazyFlushScheduled) return;
+        isLazyFlushScheduled = true;
+        context.executor()
+                .schedule(
+                        () -> {
+                            isLazyFlushScheduled = false;
+                            flush(context);
+                        },
+                        LAZY_FLUSH_MILLIS,
+                        TimeUnit.MILLISECONDS);
     }
 
     /** With the highest stream ID, the calls that the client starts before it reads the frame are still served. */

@@ -57,6 +57,7 @@ final class GrpcCall {
     private long lastWriteNanos;
     private long chargedBytes;
     private @Nullable Future<?> stallTimer;
+    private @Nullable ChannelFuture lazyWrite;
 
     GrpcCall(Http2Exchange exchange, MemoryBudget inputBudget, MemoryBudget outputBudget) {
         this.exchange = exchange;
@@ -141,6 +142,19 @@ final class GrpcCall {
         written.addListener(result -> handleWritten(byteCount));
         scheduleStallCheck();
         chargeBuffers();
+    }
+
+    /**
+     * Sends an empty {@code message}. The heartbeats of many streams would otherwise be most of a broker's packets. At most one
+     * is unsent without being counted.
+     */
+    void sendHeartbeat(MessageLite message) {
+        if (exchange.isEnded() || !exchange.sharesConnection() || (lazyWrite != null && !lazyWrite.isDone())) {
+            sendMessage(message);
+            return;
+        }
+        lazyWrite = GrpcResponses.writeMessage(exchange, message, Unpooled.EMPTY_BUFFER);
+        exchange.flushLazily();
     }
 
     /** Finishes the response. */

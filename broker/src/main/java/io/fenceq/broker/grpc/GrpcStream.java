@@ -138,7 +138,8 @@ final class GrpcStream implements GrpcCall.Listener {
         }
         if (frame.hasProblem()) finalProblem = frame.getProblem();
         unansweredCount -= responseCount;
-        call.sendMessage(frame, fields);
+        if (frame.getSerializedSize() == 0 && !fields.isReadable()) call.sendHeartbeat(frame);
+        else call.sendMessage(frame, fields);
         if (isInputEnded && unansweredCount == 0) endOutput();
     }
 

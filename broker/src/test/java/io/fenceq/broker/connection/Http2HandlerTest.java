@@ -51,6 +51,30 @@ class Http2HandlerTest {
         sendFrame(Http2FrameTypes.SETTINGS, 0, Unpooled.EMPTY_BUFFER);
     }
 
+    @Test
+    void sendsLazyOutputWithTheNextFlushOfAnyStreamOrAfter50Millis() throws Exception {
+        Http2Exchange idleExchange = openStream(1);
+        assertFalse(idleExchange.sharesConnection());
+        Http2Exchange busyExchange = openStream(3);
+        assertTrue(idleExchange.sharesConnection());
+        connection.channel.freezeTime();
+
+        idleExchange.writeData(1, data -> data.writeByte(0));
+        idleExchange.flushLazily();
+        busyExchange.writeData(1, data -> data.writeByte(0));
+        busyExchange.flush();
+        assertEquals(2, readFrames(Http2FrameTypes.DATA).size());
+
+        idleExchange.writeData(1, data -> data.writeByte(0));
+        idleExchange.flushLazily();
+        connection.channel.advanceTimeBy(49, TimeUnit.MILLISECONDS);
+        connection.channel.runPendingTasks();
+        assertEquals(List.of(), readFrames(Http2FrameTypes.DATA));
+        connection.channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+        connection.channel.runPendingTasks();
+        assertEquals(1, readFrames(Http2FrameTypes.DATA).size());
+    }
+
     /** Small writes skip the flow controller's queue and others do not, so this mixes both on two streams. */
     @Test
     void writesDataInOrderAndExactlyAsFarAsWindowsAllow() throws Exception {

@@ -159,7 +159,7 @@ final class ClientStream implements SessionStream, ClientListener {
         writer.close();
         List.copyOf(cancellationsByPollId.values()).forEach(Runnable::run);
         if (session != null) session.close();
-if (workerHints != null) workerHints.close();
+        if (workerHints != null) workerHints.close();
         gateway.removeStream(this);
     }
 

@@ -1,9 +1,9 @@
 package io.fenceq.core.gateway;
 
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.fenceq.core.access.AuditListener;
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
@@ -61,9 +61,8 @@ public final class Gateway implements Role {
     final WorkerPools pools;
     final AdvertisedOwners advertisedOwners;
 
-/** The workers' streams that take hints, at all gateways of the broker. */
-final Multiset<List<String>> routedStreamsBySelectors;
-
+    /** The workers' streams that take hints, at all gateways of the broker. */
+    final Multiset<List<String>> routedStreamsBySelectors;
 
     private final FrameWriter.Outbox outbox;
     final PendingRequestLimit admission;
@@ -110,8 +109,10 @@ final Multiset<List<String>> routedStreamsBySelectors;
         directory = identity.index == 0
                 ? new QueueDirectory(router, executor)
                 : new QueueDirectory(router, identity.gateways.get(0).directory.prefetcher);
-        routedStreamsBySelectors = identity.index == 0 ? ConcurrentHashMultiset.create() : identity.gateways.get(0).routedStreamsBySelectors;
-pools = new WorkerPools(router, directory, outputBudget);
+        routedStreamsBySelectors = identity.index == 0
+                ? ConcurrentHashMultiset.create()
+                : identity.gateways.get(0).routedStreamsBySelectors;
+        pools = new WorkerPools(router, directory, outputBudget);
         router.setListener(pools);
         advertisedOwners = new AdvertisedOwners(router.membership, context.layout.getShardCount());
 

@@ -1,9 +1,9 @@
 package io.fenceq.core.gateway;
 
-import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.core.gateway.dispatch.StreamSession;
 import io.fenceq.protocol.v1.BrokerIdentity;
 import io.fenceq.protocol.v1.ShardOwners;
+import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.protocol.v1.WorkerHint;
 import io.fenceq.protocol.v1.WorkerRouting;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -30,25 +30,25 @@ final class WorkerHints {
     private final StreamSession session;
     private final WorkerRouting routing;
     private final List<String> selectors;
-private final Gateway gateway;
-private final AdvertisedOwners advertisedOwners;
+    private final Gateway gateway;
+    private final AdvertisedOwners advertisedOwners;
     private @Nullable ShardOwners checkedOwners;
     private @Nullable Set<Long> checkedPoolOwners;
     private @Nullable WorkerHint sentHint;
     private int checksUntilReturn;
 
     WorkerHints(StreamSession session, Subscription subscription, Gateway gateway) {
-this.session = session;
-this.gateway = gateway;
-routing = subscription.getRouting();
-selectors = List.copyOf(subscription.getQueuesList());
-advertisedOwners = gateway.advertisedOwners;
-gateway.routedStreamsBySelectors.add(selectors);
-}
+        this.session = session;
+        this.gateway = gateway;
+        routing = subscription.getRouting();
+        selectors = List.copyOf(subscription.getQueuesList());
+        advertisedOwners = gateway.advertisedOwners;
+        gateway.routedStreamsBySelectors.add(selectors);
+    }
 
-void close() {
-gateway.routedStreamsBySelectors.remove(selectors);
-}
+    void close() {
+        gateway.routedStreamsBySelectors.remove(selectors);
+    }
 
     @SuppressWarnings("ReferenceEquality") // Both inputs are replaced when they change, and this runs often.
     void sendHintIfChanged() {

@@ -114,8 +114,6 @@ public final class WorkerPool {
         subscriptions = new PoolSubscriptions(pools, this);
     }
 
-    
-
     boolean hasAnnouncedTasks() {
         return !announcingOwners.isEmpty() || !slowOwners.isEmpty();
     }

@@ -79,6 +79,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Row storage in the built-in store](row-storage.md) | Rows in RocksDB |
 | [Young rows](young-rows.md) | Cancelling short-lived rows in the store, compared with journal rows |
 | [The log's encoding and entry interval](log-encoding.md) | Differences between mutations instead of LZ4, and fewer entries under load |
+| [The store at 600,000 tasks/s](store-throughput.md) | Columns in the log, no young rows, and two more threads for a leader |
 | [The store's CPU and bytes per task](store-cost.md) | Cache misses, compression of the log, and a design for the archive |
 | [The archive's CPU and bytes per task](archive-cost.md) | Leaves in columns, direct I/O, and fewer merges |
 | [A week of task keys](retention.md) | The rows of finished tasks |

@@ -7,6 +7,8 @@ At 170,000 tasks/s the leader's event loop was the cluster's limit, and LZ4 took
 
 ## Encoding
 
+[Columns](store-throughput.md#columns) later replaced it.
+
 Of a task's 768 B, about 370 B are new information: the payload, four digests, and some secrets and counters. The rest equals the previous mutation of the same table, or repeats a digest. LZ4 finds that by hashing at every byte, and pays 3 B per match.
 
 `DeltaEncoder` is told where the mutations are. It compares each with the last one of the same kind, table and length, and looks up only differences of about 16 bytes, as digests. A match costs 1 B. The decoder knows nothing of mutations.

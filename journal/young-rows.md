@@ -1,5 +1,7 @@
 # Young rows
 
+They were later [removed](store-throughput.md#young-rows).
+
 ## Problem
 
 A task has nine mutations, and seven of them cancel within about 20 ms. Each replica still indexed all nine in buffers of up to 64 MiB, and its writer then selected the two that remain.

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /**
  * Drives three store processes without brokers, and prints their CPU time per task by thread name. It runs on Linux, from a
  * checkout's root. The arguments are an empty directory, the group count, and steps of the form {@code
- * TASKS_PER_SECOND:SECONDS:TASK_LIFETIME_MILLIS}. System properties set the fields below. See journal/young-rows.md.
+ * TASKS_PER_SECOND:SECONDS:TASK_LIFETIME_MILLIS}. System properties set the fields below. See journal/store-throughput.md.
  */
 final class StoreLoadBenchmark {
     private static final String COMMAND = System.getProperty("command", "bin/fenceq");

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where some records of equal length differ. The other bytes are constants, which are stored once. Packing and expanding a
- * record are word copies without a branch that depends on its content. See journal/log-encoding.md.
+ * record are word copies without a branch that depends on its content. See journal/store-throughput.md.
  *
  * <pre>
  * layout:        record length, and then until the record's end: a constant's length and bytes, a column's length (all varints)

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one {@link ProposalBatcher#COMPRESSED_ENTRY}, which {@link EntryReader} reads. It cuts the commands into records, and
- * those of equal type and length share a {@link ColumnLayout}. See journal/log-encoding.md.
+ * those of equal type and length share a {@link ColumnLayout}. See journal/store-throughput.md.
  *
  * <pre>
  * entry:   type (1), layout count and command count (varints), layouts, commands, padding

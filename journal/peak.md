@@ -1,4 +1,109 @@
 # The peak workload
 
-**Questions for borrowed machines.** `peak` has never run, and needs 32 idle cores. On one host of that size: which threads saturate first, and on what?
+**The target is missed.** Three machines of 8 cores carried 60,000 tasks/s of `peak` with a p99 of 66 ms, and at most 110,000 to 126,000 tasks/s. At 150,000 they
+collapsed in three of four runs. The target is 150,000 tasks/s with a p99 of 25 ms, and of 50 ms with a machine down.
+
+**Questions for borrowed machines.** `peak` had never run, and needs 32 idle cores. On one host of that size: which threads saturate first, and on what?
 On three machines of 8 cores: does that hold when each machine has its own disk and network stack?
+
+## Setup
+
+All runs had 500,000 queues, 20,000 workers and 0.5% store timeouts, on shared AMD EPYC virtual machines with JDK 25. **Each figure is one run,** and the machines changed between runs.
+One further run lost a generator at its start, and is left out. No run reported a violation, but only the one marked as whole reached its final check for lost tasks.
+
+- *One host* has 32 cores: 6 per pair of broker and store node, and 14 for the generator. Its host took 1 to 12 cores as steal.
+- *Three machines* have 8 cores each, and five further ones run the generators. Packets pass through a tunnel process, with a round trip of 2 to 3 ms.
+  Each generator has its own queues, so the busiest queue has a fifth of its share in the workload, which is easier.
+
+## Where the time goes
+
+Three machines, at f8e92a59 without the commits of others from its last quarter of an hour, with `--batch-millis 4`. The second column also had `--keep-when-slow` and `-Xmx7g` on the brokers.
+
+| | 60,000 tasks/s, whole run | 150,000 tasks/s offered |
+|---|---|---|
+| Completed per second, over 60 s | 59,980 | 110,000 |
+| Time for the workload's 9 million tasks | | 82 s at that rate |
+| The limit | 4.4 ms per task: two round trips and an `fdatasync` | 16 s; 6 s without the tunnels |
+| Server CPU per task: gateways; owners; store; with collectors and compilers | 42; 37; 49; 130 µs | 31; 39; 44; 117 µs |
+| **Phases: typical; slowest 1%** | | |
+| The generator's send lag | 0.1; 2.3 ms | Not reported |
+| A store write, up to the bucket's bound | 10; 25 ms | 50; 250 ms |
+| From ready to hand-out at the owner, likewise | 10; 25 ms | 100; 1,000 ms |
+| An enqueue at the gateway, likewise | 25; 50 ms | 250; 1,000 ms |
+| Dispatch, end to end | 26; 66 ms | About 150 ms; up to 60 s |
+| **Shares of the 24 cores, over 5 s** | | |
+| Computing | 23% | 45% |
+| Sending and receiving: kernel time of the event loops | 8% | 8% |
+| The tunnels, and interrupts outside the nodes | 18% | 20% |
+| Disk: the log's thread, and I/O wait | 4% | 2% |
+| Steal | 2% | 7% |
+| Idle | 45% | 18% |
+
+The limit counts the [roofline](../docs/performance.md#highest-rate) of 4.5 µs per task and four TCP segments: a hand-out, a completion and their acknowledgments.
+In the first column, a segment cost 2.9 µs in the nodes and 6.7 µs in the tunnel. That makes 43 µs, or 560,000 tasks/s. A disk was 29 to 41% busy at 82 MB/s.
+
+**Why the last were last.** At 60,000 tasks/s, a broker paused for 18 to 98 ms per young collection, for 0.6 to 0.8% of the time. The 27 measured seconds with such a pause had a
+median p99 of 60 ms, and the others of 45 ms. In those, a task waits for two batch intervals and the tunnels. The servers sent 6.4 segments per task.
+At 150,000 tasks/s, the owners serve the queues in turn, so the busiest queues wait until their enqueues time out. No thread was more than 58% busy, but on the two slower machines the event loops
+waited for a core for over half as long as they ran.
+
+## Changes
+
+On one host, with 100,000 tasks/s offered from a cold start:
+
+| | Before (c3f71ba0 with the first change below) | After (3c2bd340, which also has changes of the store) |
+|---|---|---|
+| Completed per second, from the 25th second | 50,000 | 106,000 |
+| Server CPU per task | About 210 µs | About 125 µs |
+| The leader's reads of RocksDB | 46% of its CPU time | The pool of readers took 0.36 cores, against 0.50 at half the rate |
+| Young collections of a broker | 56 to 222 ms | 40 to 141 ms |
+| Generator | Two processes, 20,000 connections, 10.8 cores | One process, 2,000 connections, 10.1 cores |
+
+The two runs were on different hosts, and **the gain of each change was not measured by itself,** except where the table says so.
+
+| Cause | Change | Evidence |
+|---|---|---|
+| A worker with 16 slots opened a stream to each broker, which made 60,000 streams. | A pool with 64 workers at a broker keeps one stream each. | By construction. A count per gateway was replaced, because a rarely used thread told its workers to spread again. |
+| Each gateway cached half of the routes that fit, in an order that every hit rewrote, and all scans together read 25,600 routes a second. | One cache per broker, which a hit does not write; one scan, five times as fast | Before, 386,000 of 500,000 routes per broker were in memory after 38 s, counting duplicates. |
+| The Java SDK kept 200,000 hints, as four objects each. | One word per queue | |
+| A partition beyond 128 per shard left memory, and its next task read three rows. | It stays while the limit on partitions has room. | `PartitionCacheTest` counts no read. An idle queue takes 1.5 kB at a broker that also has its catalog rows, within the limits of those caches. |
+| Pooled buffers all grew to the largest size, overflowed the pool and grew again. | Two size classes | It was 25% of a broker's allocation. |
+| Each millisecond of lease deadlines had a tree node. | Buckets of 256 ms until one is the first | The look-up alone was 4.7% of a broker's CPU time with 9 s handlers. |
+| An overloaded owner passed five times over all waiting queues, every 50 ms. | One pass | It was 14% of an owner's CPU time. |
+| Every heartbeat was a packet. | On a shared connection it waits up to 50 ms for another stream's frame. | Alone: 10,460 instead of 11,500 segments a second to 1,200 workers at 9,000 tasks/s |
+| Each owner thread had its own share of the limit on leases. | The threads share it, and it is a third higher. | Three brokers held 440,000 leases. 120,000 in one queue did not run on real processes. |
+
+**Wrong guesses.** That fewer shards would make commits cheaper: 128 instead of 1,024 halved the commits, and the owners' CPU time per task stayed at 34 to 37 µs.
+That a concurrent collector would remove the collapse: ZGC cost the owners a tenth more, and both runs with it collapsed sooner, after which allocations stalled even with 7 GiB.
+
+## What stands in the way
+
+**1. A collapse that outlasts its cause.** Offered 150,000 tasks/s, three machines:
+
+| Brokers' settings | Trigger | Completed per second afterwards |
+|---|---|---|
+| Defaults | After 55 s, and 126,000 tasks/s in the last 15, a full collection took 549 ms. The membership removed the broker after 613 ms. | 12,000 |
+| ZGC, ten generators | After 3 s a broker counted as slow, for its network. | Under 10,000 |
+| ZGC, 7 GiB | After 16 s a broker counted as slow, for its CPU: it was the slowest machine. | 16,000 |
+| `--batch-millis 4 --keep-when-slow`, 7 GiB | None | 110,000 for the whole 60 s |
+
+Each trigger moves a third of the shards and streams onto machines that are already saturated. Their heartbeats then come late too, and brokers leave and join every few seconds.
+In a collapsed cluster, a broker acquired 60 to 170 shards a second and held up to 11,800 streams instead of 6,700. Lease notices, reconnections and refusals took its CPU time, and no method took over 14% of a thread's.
+Removals and moves need a backoff that grows while the remaining machines are saturated. That was not built.
+
+**2. Collections.** Under overload, a broker promotes 30 MB/s, so the default heap needs a full collection within a minute, and that lasts about as long as the heartbeat timeout. What is promoted was not traced.
+Two thirds of a young pause is the scan of old objects' cards. Streams and partitions are old, and most tasks store a reference into some.
+
+**3. A failure needs more capacity than the steady load.**
+
+| Run, with `--batch-millis 4` | Result |
+|---|---|
+| 60,000 tasks/s, a machine is killed | The new view existed after 0.1 s, and the worst second completed 25,000 tasks. Most queues recovered within 12 s, and the longest wait was 19 s. |
+| It starts again 22 s later | Its store caught up in 15 s. Its cold broker then starved, and left the membership once. The cluster completed 53,000 tasks/s in the 26 s from its join to the end of the load, and the longest wait was 38 s. |
+| `peak-slow`, 7 GiB | 440,000 leases and no expiry, but only 46,000 of 55,000 tasks/s. A store node took 1.9 cores, twice as much as for `peak` at 60,000 tasks/s. |
+| The same, a machine is killed | The two other brokers left the membership repeatedly, 14,000 tasks/s completed, and 42,000 leases expired at one broker. |
+
+A paused or cut-off machine and the case with one ordering group did not run.
+
+**4. Cache misses and packets.** A task costs its owner almost 40 µs, and no line has over 1.4% of that. Nearly every operation meets a cold shard, partition and task,
+and there is about one commit per task. Half of a gateway's time is spent on packets that each carry one task or one completion.

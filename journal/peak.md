@@ -44,7 +44,7 @@ In the first column, a segment cost 2.9 µs in the nodes and 6.7 µs in the tunn
 
 **Why the last were last.** At 60,000 tasks/s, a broker paused for 18 to 98 ms per young collection, for 0.6 to 0.8% of the time. The 27 measured seconds with such a pause had a
 median p99 of 60 ms, and the others of 45 ms. In those, a task waits for two batch intervals and the tunnels. The servers sent 6.4 segments per task.
-At 150,000 tasks/s, the owners serve the queues in turn, so the busiest queues wait until their enqueues time out. No thread was more than 58% busy, but on the two slower machines the event loops
+At 150,000 tasks/s, the owners serve the queues in turn, so the busiest queues wait until their enqueues time out. No thread was more than 65% busy, but on the two slower machines the event loops
 waited for a core for over half as long as they ran.
 
 ## Changes

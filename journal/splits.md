@@ -70,8 +70,21 @@ The delay is probably that of those first enqueues, which take four requests eac
 
 Not measured: an idle machine, a saturated ancestor, a large retention, and a group of 0.4.1, whose enqueues always visit the ancestor.
 
+## After a loss of data
+
+An ancestor can lose the commits that made a key idle, while the new partition keeps the key's later tasks. At first the revived tasks then ran beside their successors, and a batch that the
+ancestor served could duplicate one of those. Both come from one broken invariant: an ancestor has no row of a key that a later partition has served. `MovedKeyReconciler` restores it before the shard opens.
+
+| Option | Result |
+|---|---|
+| The new partition waits until the revived task has run | It has not lost anything, so it does not know. The task would also run after successors that have finished. |
+| Block the revived task for an operator | The key stays in two partitions, so batches still duplicate, and a retry runs out of order. |
+| Cancel it, if a later partition has a trace of the key (chosen) | The trace proves that the task had finished. Its state can be `CANCELLED` although it had completed, as in a deleted queue. |
+
+The cost is a read and a scan of another shard for each leaving key with a task, also after a restore, where nothing is found. It is not measured. A key whose history has expired leaves no trace, and no task or task key to conflict with.
+
 ## What remains
 
-- After `store recover`, a task whose completion an ancestor has lost runs beside its successors. The successors stay in order if their partition still has the key when they arrive.
+- A pause from before 0.5.0 has no index row and names no group. If a recovery revives it for a moved key without a task, the ancestor keeps that key.
 - An ancestor keeps its row of about 100 bytes after the group is deleted.
 - A search that names one queue misses an ordering key in the new partitions until that queue has adopted the split.

@@ -14,7 +14,6 @@ import io.fenceq.protocol.v1.RepairTasksResponse;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -114,10 +113,7 @@ class SplitTest {
             broker.drainTasks();
             splitGroup(partitionCount);
         }
-        String batch = Stream.of("before2", "before4", "before8", "new")
-                .map(taskKey -> createEnqueue(key, taskKey, "").replace("enqueue_task", "tasks"))
-                .collect(Collectors.joining(" ", "enqueue_tasks {", "}"));
-        List<EnqueueResult> results = broker.call(batch).getEnqueueTasks().getResultsList();
+        List<EnqueueResult> results = enqueueBatch(key, "before2", "before4", "before8", "new");
         assertEquals(
                 List.of(0, 1, 3, 7),
                 results.stream().map(result -> result.getTask().getPartition()).toList());
@@ -298,9 +294,85 @@ class SplitTest {
 
         assertTrue(enqueueTask(key, "second", "").getDuplicate());
         assertEquals(5, enqueueTask(key, "third", "").getPartition());
-        int leaseCount = broker.leaseTasks().size();
-        KnownIssue.expectFailure(
-                "the key's concurrent leases", () -> assertEquals(1, leaseCount, "the key's concurrent leases"));
+        assertEquals(1, broker.leaseTasks().size(), "the key's concurrent leases");
+        assertEquals(TaskState.CANCELLED, enqueueTask(key, "first", "").getState());
+    }
+
+    @Test
+    void findsARepeatInAMixedBatchAfterALossHasRevivedItsPredecessor() {
+        String key = findKey(5);
+        broker.createQueue("charges", "");
+        enqueueTask(key, "first", "");
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        broker.drainTasks();
+        splitGroup(PARTITION_COUNT);
+        enqueueTask(key, "second", "");
+        broker.drainTasks();
+        broker.restoreShards(snapshot, shard -> shard == 0);
+
+        assertEquals(
+                List.of(true, false),
+                enqueueBatch(key, "second", "third").stream()
+                        .map(result -> result.getTask().getDuplicate())
+                        .toList());
+        assertEquals(List.of("third"), broker.drainTasks());
+    }
+
+    /** The key passes through partitions 0, 1 and 5, and only the last has an unfinished task or a pause. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ready", "scheduled", "paused"})
+    void cancelsEveryRevivedTaskOfAMovedKeyAndNoOther(String laterState) {
+        broker = SingleBroker.createWithPageRows(2);
+        String key = findKey(5);
+        String schedule = "schedule_at: " + (broker.getWallMillis() + 60_000);
+        broker.createQueue("charges", "dead_letter: true");
+        enqueueTask(key, "failed", "");
+        broker.failTask(broker.leaseTask("failed"), "permanent: true");
+        enqueueTask(key, "scheduled", schedule);
+        enqueueBatch(key, "leased", "waiting1", "waiting2", "waiting3");
+        var lease = broker.leaseTask("leased");
+        setPaused(key, true);
+        enqueueTask(findKey(3), "unmoved", "");
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        List<String> revived = List.of("failed", "scheduled", "leased", "waiting1", "waiting2", "waiting3");
+        broker.failTask(lease, "permanent: true");
+        for (String taskKey : revived)
+            broker.call("repair_task {queue: 'charges' task_key: '" + taskKey
+                    + "' action: CANCEL successors: RELEASE_SUCCESSORS}");
+        setPaused(key, false);
+        broker.drainTasks();
+        splitGroup(2);
+        splitGroup(PARTITION_COUNT);
+        broker.advanceMillis(10);
+        if (laterState.equals("paused")) setPaused(key, true);
+        else enqueueTask(key, "later", laterState.equals("scheduled") ? schedule : "");
+        broker.restoreShards(snapshot, shard -> shard == 0);
+
+        for (String taskKey : revived)
+            assertEquals(TaskState.CANCELLED, enqueueTask(key, taskKey, "").getState(), taskKey);
+        setPaused(key, false);
+        assertEquals(5, enqueueTask(key, "new", "").getPartition());
+        broker.advanceMillis(61_000);
+        assertEquals(
+                laterState.equals("paused") ? List.of("new", "unmoved") : List.of("later", "new", "unmoved"),
+                broker.drainTasks().stream().sorted().toList());
+    }
+
+    @Test
+    void endsARevivedPauseOnlyIfItsKeyHasMoved() {
+        broker.createQueue("charges", "");
+        setPaused(findKey(5), true);
+        setPaused(findKey(3), true);
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        setPaused(findKey(5), false);
+        splitGroup(PARTITION_COUNT);
+        enqueueTask(findKey(5), "first", "");
+        broker.drainTasks();
+        broker.restoreShards(snapshot, shard -> shard == 0);
+
+        enqueueBatch(findKey(5), "first", "second");
+        enqueueTask(findKey(3), "held", "");
+        assertEquals(List.of("second"), broker.drainTasks());
     }
 
     /** Passed requests make the ancestor publish a summary, and the later partitions load it. */
@@ -346,6 +418,13 @@ class SplitTest {
 
     private EnqueueTaskResponse enqueueTask(String key, String taskKey, String fields) {
         return broker.call(createEnqueue(key, taskKey, fields)).getEnqueueTask();
+    }
+
+    private List<EnqueueResult> enqueueBatch(String key, String... taskKeys) {
+        String batch = Stream.of(taskKeys)
+                .map(taskKey -> createEnqueue(key, taskKey, "").replace("enqueue_task", "tasks"))
+                .collect(Collectors.joining(" ", "enqueue_tasks {", "}"));
+        return broker.call(batch).getEnqueueTasks().getResultsList();
     }
 
     private static String createEnqueue(String key, String taskKey, String fields) {

@@ -426,12 +426,13 @@ public final class TaskLifecycle implements DeadlineHandler {
         appendExistingTask(task, 0);
     }
 
-    public void setKeyPaused(Operation operation, KeyRow key, boolean isPaused, boolean isTemporary) {
+    public void setKeyPaused(Operation operation, KeyRow key, long groupId, boolean isPaused, boolean isTemporary) {
         if (isTemporary && key.isPaused && !key.isPauseTemporary) return;
         TaskRow current = key.hasCurrentTask() ? operation.requireTask(key.getCurrentTask()) : null;
         if (operation.isWaiting()) return;
         key.isPaused = isPaused;
         key.isPauseTemporary = isPaused && isTemporary;
+        key.pausedGroupId = isPaused ? groupId : 0;
         key.markChanged();
         if (current != null && current.getState() == (isPaused ? TaskState.READY : TaskState.WAITING)) {
             makeRunnable(current, current.record.deadlineMillis);

@@ -54,7 +54,7 @@ final class OrderingKeyOperation extends RequestOperation {
             if (!isRepeat) {
                 var update = clientRequest.getUpdateOrderingKey();
                 boolean wasPaused = key.isPaused;
-                shard.lifecycle.setKeyPaused(this, key, update.getPaused(), update.getTemporary());
+                shard.lifecycle.setKeyPaused(this, key, groupId, update.getPaused(), update.getTemporary());
                 if (isWaiting()) return;
                 if (key.isPaused != wasPaused) {
                     shard.feeds.recordOperatorEvent(

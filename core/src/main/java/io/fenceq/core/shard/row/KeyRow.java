@@ -34,6 +34,7 @@ public final class KeyRow extends DigestRow {
     public long successorCount;
     public boolean isPaused;
     public boolean isPauseTemporary;
+    public long pausedGroupId;
     public long reservationCount;
 
     /** Maintained by {@link CombinedTasks}: the current task, if its row stands for this one. */
@@ -169,6 +170,7 @@ public final class KeyRow extends DigestRow {
             successorPriorities = new SuccessorPriorities(record.getSuccessorPrioritiesList());
         isPaused = record.getIsPaused();
         isPauseTemporary = record.getIsPauseTemporary();
+        pausedGroupId = record.getPausedGroupId();
         reservationCount = record.getReservationCount();
         firstSuccessors = record.getFirstSuccessorsList().stream()
                 .map(IndexEntry::fromPointer)
@@ -231,6 +233,7 @@ public final class KeyRow extends DigestRow {
         }
         output.writeBool(KeyRecord.IS_PAUSE_TEMPORARY_FIELD_NUMBER, isPauseTemporary);
         output.writeVarint(KeyRecord.RESERVATION_COUNT_FIELD_NUMBER, reservationCount);
+        output.writeVarint(KeyRecord.PAUSED_GROUP_ID_FIELD_NUMBER, pausedGroupId);
         storage.resources.rowEncoder.putValue(mutations, encodeKey(), Mutations.NEVER_EXPIRES);
     }
 

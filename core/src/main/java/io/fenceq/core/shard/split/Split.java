@@ -20,6 +20,7 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,31 @@ public final class Split {
     public boolean isLeaving(TaskRow task) {
         byte[] key = task.hasOrderingKey() ? task.record.orderingKey : task.record.taskKey;
         return Partitioning.getPartition(key, 0, key.length, group.getPartitionCount()) != partition;
+    }
+
+    /** Returns the shards of the partitions that follow this one in the lineage of {@code key}. It is empty if the key stays here, or never was here. */
+    public List<Integer> listLaterShards(byte[] key) {
+        return listLineage(Partitioning.getPartition(key, 0, key.length, group.getPartitionCount())).stream()
+                .dropWhile(other -> other != partition)
+                .skip(1)
+                .map(this::getShard)
+                .toList();
+    }
+
+    /** Returns the shards of all partitions of which this one is an ancestor. */
+    public List<Integer> listDescendantShards() {
+        return IntStream.range(partition + 1, group.getPartitionCount())
+                .filter(later -> listLineage(later).contains(partition))
+                .mapToObj(this::getShard)
+                .toList();
+    }
+
+    private List<Integer> listLineage(int latestPartition) {
+        return GroupSplits.listLineage(latestPartition, group.getEarlierPartitionCountsList());
+    }
+
+    private int getShard(int partitionIndex) {
+        return (group.getFirstShard() + partitionIndex) % storage.context.layout.getShardCount();
     }
 
     /** Call after a change of the task's state. The running operation has required the task's ordering key. */

@@ -130,10 +130,11 @@ public final class ShardLoader {
     private void reconcileShard() {
         // The marker can be a shard's first commit, which otherwise has the format row.
         if (!hasFormatRow) shard.format.setStoredRecord(FormatRecord.getDefaultInstance());
-        var partitions = new PartitionReconciler(shard, () -> {
+        var movedKeys = new MovedKeyReconciler(shard, () -> {
             shard.dataLoss.recordReopening();
             openShard();
         });
+        var partitions = new PartitionReconciler(shard, movedKeys::start);
         if (shard.getId() == Context.CATALOG_SHARD) new CatalogReconciler(shard, partitions::start).start();
         else partitions.start();
     }

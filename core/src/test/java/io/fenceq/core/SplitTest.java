@@ -4,8 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.monitoring.HotPartition;
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
@@ -207,6 +210,19 @@ class SplitTest {
         broker.advanceMillis(61_000);
         assertEquals(discarded, enqueueTask(key, "repeat", deduplication));
         assertFalse(enqueueTask(key, "later", deduplication).getDuplicate());
+    }
+
+    @Test
+    void assumesThatAGroupOfAnEarlierReleaseHasOpenWindows() {
+        broker.createQueue("charges", "");
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> key[0] == RowKeys.GROUP_NAME
+                ? RowValues.parseValue(GroupRecord.parser(), value).toBuilder()
+                        .clearHasFilteredKeys()
+                        .build()
+                        .toByteArray()
+                : value));
+        broker.assertFails(ErrorCode.QUEUE_CONFLICT, createSplit(PARTITION_COUNT));
+        broker.call(createSplit(PARTITION_COUNT).replace("}", " narrow_deduplication: true}"));
     }
 
     @Test

@@ -52,11 +52,12 @@ final class GroupSplitter {
             readDeduplication(group);
             return false;
         }
-        if (!hasDeduplication && !group.getName().endsWith(SQS_NAME_SUFFIX)) return true;
+        // A release before 0.5.0, whose groups lack filtered keys, did not record its windows.
+        if (!hasDeduplication && group.getHasFilteredKeys() && !group.getName().endsWith(SQS_NAME_SUFFIX)) return true;
         operation.failAfterCommit(
                 ErrorCode.QUEUE_CONFLICT,
-                "the deduplication IDs of group=" + group.getName()
-                        + " cover whole queues, and after a split they would cover only one ordering key; if that suffices, set narrowDeduplication");
+                "any deduplication IDs of group=" + group.getName()
+                        + " cover whole queues, and after a split they would be certain to cover only one ordering key; if that suffices, set narrowDeduplication");
         return false;
     }
 

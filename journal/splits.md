@@ -83,8 +83,12 @@ ancestor served could duplicate one of those. Both come from one broken invarian
 
 The cost is a read and a scan of another shard for each leaving key with a task, also after a restore, where nothing is found. It is not measured. A key whose history has expired leaves no trace, and no task or task key to conflict with.
 
+## Searches
+
+A search visits a group through its queues, and a queue that has been idle since the split has no new partitions, so it missed moved keys. An ancestor now names the key's later
+partitions, and the gateway probes them if no shard has found the key. Making the queues adopt the split would have turned a search by prefix into any number of writes.
+
 ## What remains
 
 - A pause from before 0.5.0 has no index row and names no group. If a recovery revives it for a moved key without a task, the ancestor keeps that key.
 - An ancestor keeps its row of about 100 bytes after the group is deleted.
-- A search that names one queue misses an ordering key in the new partitions until that queue has adopted the split.

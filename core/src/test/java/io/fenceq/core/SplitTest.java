@@ -13,6 +13,7 @@ import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.RepairTasksResponse;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
@@ -263,6 +264,26 @@ class SplitTest {
         broker.call("complete_task {receipt: '" + broker.leaseTask("first").getReceipt()
                 + "' next_step {queue: 'receipts' payload: ''}}");
         assertEquals(5, broker.leaseTasks().get(0).getPartition());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"queue: 'receipts'", "prefix: 'rec'"})
+    void findsAMovedKeyThroughAQueueThatHasNotAdoptedTheSplit(String limit) {
+        broker.createQueue("charges", "");
+        broker.createQueue("receipts", "");
+        splitGroup(2);
+        splitGroup(PARTITION_COUNT);
+        String search = "search_tasks {text: '" + findKey(5) + "' " + limit + "}";
+        assertEquals(0, broker.call(search).getSearchTasks().getOrderingKeysCount());
+
+        assertEquals(5, enqueueTask(findKey(5), "first", "").getPartition());
+        List<OrderingKeyMatch> expected = List.of(OrderingKeyMatch.newBuilder()
+                .setOrderingGroup("payments")
+                .setQueue("receipts")
+                .build());
+        assertEquals(expected, broker.call(search).getSearchTasks().getOrderingKeysList());
+        broker.drainTasks();
+        assertEquals(expected, broker.call(search).getSearchTasks().getOrderingKeysList());
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.Router;
+import io.fenceq.core.proto.KeyProbe;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ScheduledPartition;
 import io.fenceq.core.proto.ShardRequest;
@@ -33,6 +34,7 @@ public final class TaskSearch {
     private final List<TaskStatus> tasks = new ArrayList<>();
     private final List<OrderingKeyMatch> orderingKeys = new ArrayList<>();
     private final List<ScheduledPartition> scheduledPartitions = new ArrayList<>();
+    private final List<KeyProbe> keyProbes = new ArrayList<>();
 
     // The searched shards are consecutive. nextShard counts from firstShard.
     private int firstShard;
@@ -87,31 +89,47 @@ public final class TaskSearch {
     }
 
     private void searchNextShard() {
+        sendSearch(ShardRequest.newBuilder()
+                .setShard((firstShard + nextShard++) % router.context.layout.getShardCount())
+                .addAllQueueIds(queueIds));
+    }
+
+    private void sendSearch(ShardRequest.Builder search) {
         pendingCount++;
-        router.send(
-                call,
-                ShardRequest.newBuilder()
-                        .setShard((firstShard + nextShard++) % router.context.layout.getShardCount())
-                        .addAllQueueIds(queueIds)
-                        .setRequest(request),
-                response -> {
-                    pendingCount--;
-                    scheduledPartitions.addAll(response.getScheduledPartitionsList());
-                    SearchTasksResponse matches = response.getResponse().getSearchTasks();
-                    tasks.addAll(matches.getTasksList());
-                    matches.getOrderingKeysList().forEach(this::addOrderingKey);
-                    isAnyShardTruncated |= matches.getTruncated();
-                    boolean isTruncated = Math.max(tasks.size(), orderingKeys.size()) > Paging.MAX_SEARCH_MATCHES;
-                    if (isTruncated) sendResponse(true);
-                    else if (nextShard < shardCount) searchNextShard();
-                    else if (pendingCount == 0) searchScheduledTasks();
-                });
+        router.send(call, search.setRequest(request), response -> {
+            pendingCount--;
+            scheduledPartitions.addAll(response.getScheduledPartitionsList());
+            keyProbes.addAll(response.getKeyProbesList());
+            SearchTasksResponse matches = response.getResponse().getSearchTasks();
+            tasks.addAll(matches.getTasksList());
+            matches.getOrderingKeysList().forEach(this::addOrderingKey);
+            isAnyShardTruncated |= matches.getTruncated();
+            boolean isTruncated = Math.max(tasks.size(), orderingKeys.size()) > Paging.MAX_SEARCH_MATCHES;
+            if (isTruncated) sendResponse(true);
+            else if (nextShard < shardCount) searchNextShard();
+            else if (pendingCount == 0) probeLaterPartitions();
+        });
+    }
+
+    /** Follows the key into the later partitions of the split groups in which no shard has found it. */
+    private void probeLaterPartitions() {
+        List<KeyProbe> probes = keyProbes.stream()
+                .filter(probe -> !isMatched(probe.getMatch()))
+                .distinct()
+                .toList();
+        keyProbes.clear();
+        if (probes.isEmpty()) searchScheduledTasks();
+        for (KeyProbe probe : probes)
+            sendSearch(ShardRequest.newBuilder().setShard(probe.getShard()).setKeyProbe(probe));
     }
 
     /** After a split, a key can have a history in several partitions. */
     private void addOrderingKey(OrderingKeyMatch match) {
-        if (orderingKeys.stream().noneMatch(other -> other.getOrderingGroup().equals(match.getOrderingGroup())))
-            orderingKeys.add(match);
+        if (!isMatched(match)) orderingKeys.add(match);
+    }
+
+    private boolean isMatched(OrderingKeyMatch match) {
+        return orderingKeys.stream().anyMatch(other -> other.getOrderingGroup().equals(match.getOrderingGroup()));
     }
 
     private void searchScheduledTasks() {

@@ -10,7 +10,7 @@ import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.HistoryRows;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
-import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.KeyProbe;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ScheduledPartition;
 import io.fenceq.core.proto.ShardResponse;
@@ -19,6 +19,7 @@ import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.core.shard.split.Split;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.Response;
@@ -54,6 +55,7 @@ final class SearchOperation extends RequestOperation {
 
     private final List<TaskMatch> taskMatches = new ArrayList<>();
     private final List<OrderingKeyMatch> keyMatches = new ArrayList<>();
+    private final List<KeyProbe> keyProbes = new ArrayList<>();
     private final Set<Long> probedGroupIds = new HashSet<>();
     /** The groups in which the key is paused or has an unfinished task, so it cannot be taken for finished. */
     private final Set<String> groupsWithKeyRow = new HashSet<>();
@@ -68,6 +70,7 @@ final class SearchOperation extends RequestOperation {
 
     SearchOperation(Shard shard, ShardCall call) {
         super(shard, call);
+        if (request.hasKeyProbe()) return;
         if (shard.computeOtherTotals().getPartitionCount() == 0) {
             for (QueuePartition partition : shard.getPartitions()) remainingQueueIds.add(partition.getQueueId());
         } else if (request.getQueueIdsCount() > 0) {
@@ -82,6 +85,10 @@ final class SearchOperation extends RequestOperation {
         int pageSize = shard.context.options.maxPageRows();
         int partitionCount = nextScanKey == null ? Math.min(pageSize, remainingQueueIds.size()) : pageSize;
         if (!requireMemory((long) PROBE_BYTES_PER_PARTITION * partitionCount)) return;
+        if (request.hasKeyProbe()) {
+            probeGroup(request.getKeyProbe().getGroupId(), request.getKeyProbe().getMatch());
+            if (isWaiting()) return;
+        }
         while (hasRemainingPartitions() && !isOutOfTime()) {
             if (nextScanKey == null) probeListedPartitions(pageSize);
             else probeStoredPartitions(nextScanKey, pageSize);
@@ -102,7 +109,8 @@ final class SearchOperation extends RequestOperation {
         if (isWaiting()) return;
         replyAfterCommit(ShardResponse.newBuilder()
                 .setResponse(Response.newBuilder().setSearchTasks(result))
-                .addAllScheduledPartitions(findScheduledPartitions()));
+                .addAllKeyProbes(keyProbes)
+                .addAllScheduledPartitions(request.hasKeyProbe() ? List.of() : findScheduledPartitions()));
     }
 
     private List<ScheduledPartition> findScheduledPartitions() {
@@ -205,18 +213,29 @@ final class SearchOperation extends RequestOperation {
         }
         if (!isSearchedQueue(queue.getName())) return;
         probeTask(queue.getQueueId(), search.getText(), null);
-        GroupRecord group = queue.getGroup();
-        if (!probedGroupIds.add(group.getGroupId())) return;
-        probeOrderingKey(group, () -> addMatch(keyMatches, createKeyMatch(queue)));
+        probeGroup(queue.getGroup().getGroupId(), createKeyMatch(queue));
+    }
+
+    private void probeGroup(long groupId, OrderingKeyMatch match) {
+        if (!probedGroupIds.add(groupId)) return;
+        probeOrderingKey(groupId, match.getOrderingGroup(), () -> addMatch(keyMatches, match));
+        Split split = shard.splits.findSplit(groupId);
+        if (split == null) return;
+        for (int laterShard : split.listLaterShards(search.getTextBytes().toByteArray()))
+            keyProbes.add(KeyProbe.newBuilder()
+                    .setShard(laterShard)
+                    .setGroupId(groupId)
+                    .setMatch(match)
+                    .build());
     }
 
     /** The commit that deletes a key's row adds to its history, so the history is read second. */
-    private void probeOrderingKey(GroupRecord group, Runnable onPresent) {
-        ByteString keyRow = shard.resources.rowKeys.forOrderingKey(group.getGroupId(), search.getText());
+    private void probeOrderingKey(long groupId, String groupName, Runnable onPresent) {
+        ByteString keyRow = shard.resources.rowKeys.forOrderingKey(groupId, search.getText());
         probeRow(keyRow, isPresent -> {
             if (isPresent) {
                 // In an ancestor partition, the row may exist only for a scheduled task's reservation.
-                if (shard.splits.findSplit(group.getGroupId()) == null) groupsWithKeyRow.add(group.getName());
+                if (shard.splits.findSplit(groupId) == null) groupsWithKeyRow.add(groupName);
                 onPresent.run();
             } else {
                 probeHistory(keyRow, onPresent);

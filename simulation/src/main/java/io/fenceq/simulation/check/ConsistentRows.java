@@ -50,6 +50,7 @@ final class ConsistentRows implements Invariant {
                         || (!key.equals(KeyRecord.getDefaultInstance())
                                 && key.toBuilder()
                                         .clearIsPaused()
+                                        .setPausedGroupId(key.getIsPaused() ? 0 : key.getPausedGroupId())
                                         .clearReservationCount()
                                         .build()
                                         .equals(KeyRecord.getDefaultInstance())),

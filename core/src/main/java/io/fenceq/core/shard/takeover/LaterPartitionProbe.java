@@ -95,7 +95,8 @@ final class LaterPartitionProbe {
                         HistoryRows.createTimeBound(keyRow, 0),
                         1,
                         history -> {
-                            if (result.values().get(0) != null || !history.rows().isEmpty()) onFound.accept(key);
+                            if (result.values().get(0) != null
+                                    || !history.rows().isEmpty()) onFound.accept(key);
                             onProbed.run();
                         }));
     }

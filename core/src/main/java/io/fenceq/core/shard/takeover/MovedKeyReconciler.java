@@ -132,8 +132,8 @@ final class MovedKeyReconciler {
         ReconciliationSteps.runAll(
                 shard,
                 keysByLaterShard.entrySet(),
-                (entry, onProbed) ->
-                        new LaterPartitionProbe(shard, entry.getKey(), entry.getValue(), movedKeys::add).start(onProbed),
+                (entry, onProbed) -> new LaterPartitionProbe(shard, entry.getKey(), entry.getValue(), movedKeys::add)
+                        .start(onProbed),
                 () -> {
                     List<Candidate> outdated = candidates.stream()
                             .filter(candidate -> movedKeys.contains(candidate.key()))

@@ -64,7 +64,8 @@ They were the regression of `reference`. Its many partitions keep up to 98,000 r
 That cause was inferred from the period and the code. Without young rows the p99 was 6.8 ms in one run, instead of 20 to 29 ms.
 
 With the tables switched off, the loop took 3.7 µs against 3.6, so they were removed; 67b9ad96 is the last commit with them. A buffer now also holds the payloads, so it grew from 64 to 85 MiB, and there are six instead of eight.
-**An archive segment has 114,000 tasks instead of 310,000.** A group therefore reaches 512 segments, and starts to [merge them](archive-cost.md), at about 60 million retained tasks. With three groups, segments are under 4 MiB and always merged. Neither state was timed.
+**An archive segment has 114,000 tasks instead of 310,000.** A group therefore reaches 512 segments, and starts to [merge them](archive-cost.md), at about 60 million retained tasks instead of 160 million.
+In one run of the loop to 92 million, merges then rose from 0.6 to 2.9 µs. **So the result above holds only below that size, and is about 2 µs higher beyond it.** With three groups, segments are under 4 MiB and always merged, which was not timed.
 
 ### More groups
 

@@ -33,8 +33,9 @@ class ChaosAndDemoTest extends CheckedCommands {
     void chaosKeepsGuarantees() throws IOException {
         runCommand(0, "chaos --seed 1 --seconds 30 --rate 300 --report DIR/chaos.json");
         JsonNode report = readReport("chaos.json");
-        assertTrue(
-                report.get("faultCounts").size() >= 2, report.get("faultCounts").toString());
+        JsonNode faultCounts = report.get("faultCounts");
+        // Splits and shard moves alone would include no fault of a node.
+        assertTrue(faultCounts.has("SPLIT_GROUP") && faultCounts.size() >= 3, faultCounts.toString());
         assertTrue(report.get("unreliableHandOutCount").asInt() > 0);
         assertTrue(report.get("scenarioCount").asInt() >= 7);
     }

@@ -6,12 +6,16 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Counts the removed members that turn out to be alive. In a large cluster each removal closes links to all brokers and
- * moves shards, which makes more heartbeats late. So repeated false removals lengthen the timeout.
+ * Counts the removed members that turn out to be alive. Each removal closes links to all brokers and
+ * moves shards twice, which makes more heartbeats late. So repeated false removals lengthen the timeout.
  */
 final class FalseRemovals {
     static final long WINDOW_MILLIS = 60_000;
-    private static final int MAX_MEMBERS_WITHOUT_BACKOFF = 32;
+    private static final int MAX_SMALL_CLUSTER_SIZE = 32;
+
+    /** In a small cluster, a longer absence is taken for a real failure, which must not slow the next failover. */
+    private static final long MAX_SHORT_ABSENCE_MILLIS = 1_800;
+
     private static final int MAX_TIMEOUT_FACTOR = 8;
 
     private final Map<Long, Long> removalMillisByIncarnation = new HashMap<>();
@@ -23,8 +27,12 @@ final class FalseRemovals {
     }
 
     void recordJoin(Member member, int memberCount, long nowMillis) {
-        if (removalMillisByIncarnation.remove(member.incarnation()) != null
-                && memberCount > MAX_MEMBERS_WITHOUT_BACKOFF) returnTimesMillis.add(nowMillis);
+        Long removalMillis = removalMillisByIncarnation.remove(member.incarnation());
+        if (removalMillis == null) return;
+        // Overlapping absences have one cause, such as a cut of this node.
+        boolean isNewShortAbsence = nowMillis - removalMillis <= MAX_SHORT_ABSENCE_MILLIS
+                && returnTimesMillis.stream().allMatch(returnMillis -> returnMillis < removalMillis);
+        if (memberCount > MAX_SMALL_CLUSTER_SIZE || isNewShortAbsence) returnTimesMillis.add(nowMillis);
     }
 
     /** Returns the number of recent false removals, up to {@link #MAX_TIMEOUT_FACTOR}. */

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.fenceq.store.Member;
 import io.fenceq.store.raft.rpc.Heartbeat;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +26,30 @@ class MemberRegistryTest implements MemberRegistry.Listener {
         sendHeartbeats(memberCount, -1, FalseRemovals.WINDOW_MILLIS);
         sendHeartbeats(memberCount, 0, Heartbeat.SILENCE_TIMEOUT_MILLIS);
         assertEquals(expectedRemovalCount + 1, removalCount);
+    }
+
+    @Test
+    void stopsRemovingMembersOfASmallClusterThatReturnSoon() {
+        sendHeartbeats(3, -1, 1_000);
+        for (int index = 0; index < 10; index++) {
+            sendHeartbeats(3, index % 3, 1_800);
+            sendHeartbeats(3, -1, 3_000);
+        }
+        assertEquals(2, removalCount);
+
+        sendHeartbeats(3, 0, 2 * Heartbeat.SILENCE_TIMEOUT_MILLIS);
+        assertEquals(3, removalCount);
+    }
+
+    @Test
+    void countsOverlappingAbsencesInASmallClusterOnce() {
+        sendHeartbeats(3, -1, 1_000);
+        sendHeartbeats(/* memberCount= */ 0, -1, 3_000);
+        sendHeartbeats(3, -1, 1_000);
+        assertEquals(3, removalCount);
+
+        sendHeartbeats(3, 0, Heartbeat.SILENCE_TIMEOUT_MILLIS);
+        assertEquals(4, removalCount);
     }
 
     @Override

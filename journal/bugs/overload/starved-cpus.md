@@ -11,6 +11,17 @@ A broker's saturation now also covers its gateways' and further owners' threads,
 
 **Cost.** A slow node that uses more CPU time than its contended peers is drained only at up to four times the wait.
 
+## Two failed runs of `chaos`
+
+Seed 1 at 300 tasks/s and seed 40 at 1,000 tasks/s failed on liveness, on 32 cores with a load average near 100. The comparisons below are single runs on that machine.
+
+| Question | Result |
+|---|---|
+| Did the changes after c3f71ba0 cause the slow start? | No difference showed. Side by side on eight shared CPUs with the earlier workload, both builds needed 15 to 20 s to reach 300 tasks/s. The cold JVMs' threads waited for a CPU five to eight times as long as they ran, a commit took 130 to 350 ms, and most leases of 2 s expired. |
+| Why was one broker of three removed four times in 33 s? | It missed its heartbeats within 12 s of each return, and `FalseRemovals` applied only above 32 brokers. Short absences now count in any cluster: `MemberRegistryTest.stopsRemovingMembersOfASmallClusterThatReturnSoon`. By the log's times, that would have prevented two of five false removals. The gain was not measured on real processes. |
+| Why did a task wait for 123 s? | The workload's `maxLeased` of 60. Its busiest queues had over 1,400 ready tasks and 10 to 25 leases, while queues without a limit had at most 3 ready tasks. Without the limit, seed 40 passed. |
+| Do permits have a threshold of latency? | That was a wrong guess. In the simulation with 4 or 32 partitions, a permit served one task per 4.0 to 4.9 commits, for commits of 100 to 600 ms. With one partition it needed 4 to 11; the cause is unknown. |
+
 ## Not solved
 
 - With 80 loops, each thread gets 2.5% of a CPU, and under 80 tasks/s completed. Leaders and members missed their heartbeats again and again, and store requests timed out. The

@@ -81,7 +81,8 @@ ancestor served could duplicate one of those. Both come from one broken invarian
 | Block the revived task for an operator | The key stays in two partitions, so batches still duplicate, and a retry runs out of order. |
 | Cancel it, if a later partition has a trace of the key (chosen) | The trace proves that the task had finished. Its state can be `CANCELLED` although it had completed, as in a deleted queue. |
 
-The cost is a read and a scan of another shard for each leaving key with a task, also after a restore, where nothing is found. It is not measured. A key whose history has expired leaves no trace, and no task or task key to conflict with.
+The cost is a read and a scan of another shard for each leaving key with a task, also after a restore, where nothing is found. With 22,000 keys in 8 partitions, a whole `cluster up --restore` took 14 s on a busy machine, and cancelled nothing; the share of this step is not measured.
+Without the step, 8 of the 40 seeds of `RandomSplitLossTest` fail. A key whose history has expired leaves no trace, and no task or task key to conflict with.
 
 ## Searches
 

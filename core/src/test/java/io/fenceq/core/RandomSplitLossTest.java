@@ -58,7 +58,8 @@ class RandomSplitLossTest {
             }
         }
 
-        for (int index = 0; index < tasks.size(); index++) enqueueTask(index, tasks.get(index).key());
+        for (int index = 0; index < tasks.size(); index++)
+            enqueueTask(index, tasks.get(index).key());
         for (List<Integer> round = runRound(); !round.isEmpty(); round = runRound()) {
             for (int index : round) assertFalse(finalCompletions.get(index), "taskKey=" + index + " ran again");
         }

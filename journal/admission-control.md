@@ -90,3 +90,15 @@ capacity. Cluster figures below are of one run each on an idle 32-vCPU VM, with 
 One of 100 seeds of the cold start still refused after 12 s, and four needed 11 s. In the traced one, the first probe ended after two rounds, both of which waited behind the completions of the
 first burst, and set the base to 245 instead of 19 ms. The window then admitted 2 s of the slow store's work. A result above the current target now needs four rounds, as a high result of a
 bulk probe already did. The slowest of the 100 seeds then took 9 s.
+
+## Three further rare failures
+
+After other changes of the owner's timing, 4 of the 3,800 cases of 100 seeds failed. Each was traced.
+
+| Case | Cause | Change |
+|---|---|---|
+| Callers that time out and retry | A bulk probe kept running after the queues had begun to catch up, when nothing is withheld. It took 88 ms of queueing for the base. | Catching up cancels the probe. |
+| A round trip of 3 to 25 ms | A round is one commit, and the probe chose the lower of two, 6 ms instead of 14. | The last round counts unless it is over twice the base. |
+| A store 150 ms away, two seeds | Unkeyed enqueues wait in order behind one read, and then finish at once. In the gaps, the estimate of the throughput fell by a third. | While no work waits, the estimate falls over twice the base latency. None of 300 seeds fails now. |
+
+**Wrong guess** for the last: that bursts used up the limit on requests in flight. With half as many more, two other seeds failed.

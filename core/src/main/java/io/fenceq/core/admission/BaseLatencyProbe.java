@@ -24,6 +24,7 @@ final class BaseLatencyProbe {
     private static final int PRECISE_SAMPLE_COUNT = 10;
 
     private static final double FALLING_FACTOR = 0.75;
+    private static final double JITTER_FACTOR = 2;
 
     /** A result above the expected latency needs this many rounds, because completions of earlier work can still delay two. */
     private static final int CONFIRMING_ROUND_COUNT = 4;
@@ -91,7 +92,7 @@ final class BaseLatencyProbe {
 
     /** Ends the probe and returns its last round, or the one before if a pause has slowed the last. Returns null if it continues. */
     @Nullable
-    Sample pollResult(boolean expectsRegularWork, boolean needsPrecision, double maxExpectedNanos) {
+    Sample pollResult(boolean expectsRegularWork, boolean needsPrecision, double maxExpectedNanos, double baseNanos) {
         if (round.finishedCost == 0 || (expectsRegularWork && round.regularCount == 0)) return null;
         double meanNanos = round.getMeanNanos();
         long elapsedNanos = context.getNanos() - round.startNanos;
@@ -104,7 +105,9 @@ final class BaseLatencyProbe {
             return null;
         }
         state = State.IDLE;
-        return FALLING_FACTOR * meanNanos < previousRound.getMeanNanos() ? round : previousRound;
+        // A short round is one commit, so with jitter the lower of two would underestimate the base.
+        boolean isJitter = !needsPrecision && meanNanos <= JITTER_FACTOR * baseNanos;
+        return isJitter || FALLING_FACTOR * meanNanos < previousRound.getMeanNanos() ? round : previousRound;
     }
 
     private void startRound(@Nullable Sample previous) {

@@ -17,6 +17,7 @@ final class TotalWindow {
     private static final double LATE_BASE_FACTOR = 2;
     private static final long LATE_QUEUEING_NANOS = 4 * MILLISECOND;
 
+    private static final double MAX_GAP_FACTOR = 2;
     private static final double HIGH_LATE_SHARE = 0.25;
 
     private static final int MAX_SIZE_PER_MIN_SIZE = 16;
@@ -122,12 +123,15 @@ final class TotalWindow {
         baseNanos = nanos;
     }
 
-    void updateSize(Sample sample, long nowNanos, boolean hasRegularWork) {
+    void updateSize(Sample sample, long nowNanos, boolean hasRegularWork, boolean hasWaitingWork) {
         if (baseNanos == 0) baseNanos = sample.getMeanNanos();
         double elapsedNanos = (double) (nowNanos - sample.startNanos);
         // A stall is one sample, so it lowers the throughput by about half.
         double weight = elapsedNanos / (elapsedNanos + Math.max(QUEUEING_NANOS, sample.getMeanNanos()));
-        costPerNano += weight * (sample.finishedCost / elapsedNanos - costPerNano);
+        double difference = sample.finishedCost / elapsedNanos - costPerNano;
+        // Enqueues that wait in order behind a read finish in bursts, and a gap between those is no loss of capacity.
+        double maxWeight = difference < 0 && !hasWaitingWork ? elapsedNanos / (elapsedNanos + MAX_GAP_FACTOR * baseNanos) : 1;
+        costPerNano += Math.min(weight, maxWeight) * difference;
         double currentMinSize = Math.max(1, minSize * Math.max(1 - lateLeases.getShare(), 1 / MAX_MIN_SIZE_DIVISOR));
         // Between probes, the base follows lower latencies, and any latency while so little is in progress.
         // A hand-out alone takes one round trip less than an enqueue.

@@ -111,6 +111,8 @@ final class WorkWindows {
 
     void setCatchingUp(boolean isCatchingUp) {
         bulk.isCatchingUp = isCatchingUp;
+        // Bulk work is no longer withheld, so the probe would take its queueing for the base.
+        if (isCatchingUp && probe.isWithholdingBulk()) probe.cancelProbe();
     }
 
     void setMinStoreLatency(long nanos) {
@@ -150,14 +152,14 @@ final class WorkWindows {
             boolean needsPrecision = isBulkProbe && bulk.isYielding();
             double maxExpectedNanos =
                     needsPrecision ? bulk.getMaxExpectedProbeNanos() : (double) total.getTargetNanos();
-            Sample result = probe.pollResult(hasRegularWork, needsPrecision, maxExpectedNanos);
+            Sample result = probe.pollResult(hasRegularWork, needsPrecision, maxExpectedNanos, total.getBaseLatencyNanos());
             if (result != null) {
                 total.setBaseLatency(result.getMeanNanos());
                 if (isBulkProbe) bulk.recordProbe(result);
                 else bulk.raiseBase(result.getMeanNanos());
             }
         } else {
-            total.updateSize(sample, nowNanos, hasRegularWork);
+            total.updateSize(sample, nowNanos, hasRegularWork, hasWaitingWork);
             bulk.updateSize(sample, nowNanos, hasRegularWork, isFull, total);
             // A probe would take throughput from queues that are catching up.
             boolean isBulkLimiting =

@@ -91,7 +91,7 @@ One of 100 seeds of the cold start still refused after 12 s, and four needed 11 
 first burst, and set the base to 245 instead of 19 ms. The window then admitted 2 s of the slow store's work. A result above the current target now needs four rounds, as a high result of a
 bulk probe already did. The slowest of the 100 seeds then took 9 s.
 
-## Three further rare failures
+## Further rare failures
 
 After other changes of the owner's timing, 4 of the 3,800 cases of 100 seeds failed. Each was traced.
 
@@ -100,5 +100,6 @@ After other changes of the owner's timing, 4 of the 3,800 cases of 100 seeds fai
 | Callers that time out and retry | A bulk probe kept running after the queues had begun to catch up, when nothing is withheld. It took 88 ms of queueing for the base. | Catching up cancels the probe. |
 | A round trip of 3 to 25 ms | A round is one commit, and the probe chose the lower of two, 6 ms instead of 14. | The last round counts unless it is over twice the base. |
 | A store 150 ms away, two seeds | Unkeyed enqueues wait in order behind one read, and then finish at once. In the gaps, the estimate of the throughput fell by a third. | While no work waits, the estimate falls over twice the base latency. None of 300 seeds fails now. |
+| Recurring stalls of 200 ms, found after these changes | The first answer after a stall ended the sample, which halved the window just before the next enqueues started. | The estimate also falls over the allowance for stalls. |
 
-**Wrong guess** for the last: that bursts used up the limit on requests in flight. With half as many more, two other seeds failed.
+**Wrong guess** for the distant store: that bursts used up the limit on requests in flight. With half as many more, two other seeds failed.

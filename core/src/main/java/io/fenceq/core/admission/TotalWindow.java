@@ -129,8 +129,9 @@ final class TotalWindow {
         // A stall is one sample, so it lowers the throughput by about half.
         double weight = elapsedNanos / (elapsedNanos + Math.max(QUEUEING_NANOS, sample.getMeanNanos()));
         double difference = sample.finishedCost / elapsedNanos - costPerNano;
-        // Enqueues that wait in order behind a read finish in bursts, and a gap between those is no loss of capacity.
-        double maxWeight = difference < 0 && !hasWaitingWork ? elapsedNanos / (elapsedNanos + MAX_GAP_FACTOR * baseNanos) : 1;
+        // Work finishes in bursts after a stall, or behind a read, and a gap between bursts is no loss of capacity.
+        double maxGapNanos = getStallDelayNanos() + (hasWaitingWork ? 0 : MAX_GAP_FACTOR * baseNanos);
+        double maxWeight = difference < 0 ? elapsedNanos / (elapsedNanos + maxGapNanos) : 1;
         costPerNano += Math.min(weight, maxWeight) * difference;
         double currentMinSize = Math.max(1, minSize * Math.max(1 - lateLeases.getShare(), 1 / MAX_MIN_SIZE_DIVISOR));
         // Between probes, the base follows lower latencies, and any latency while so little is in progress.

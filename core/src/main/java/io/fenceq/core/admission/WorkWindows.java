@@ -152,7 +152,8 @@ final class WorkWindows {
             boolean needsPrecision = isBulkProbe && bulk.isYielding();
             double maxExpectedNanos =
                     needsPrecision ? bulk.getMaxExpectedProbeNanos() : (double) total.getTargetNanos();
-            Sample result = probe.pollResult(hasRegularWork, needsPrecision, maxExpectedNanos, total.getBaseLatencyNanos());
+            Sample result =
+                    probe.pollResult(hasRegularWork, needsPrecision, maxExpectedNanos, total.getBaseLatencyNanos());
             if (result != null) {
                 total.setBaseLatency(result.getMeanNanos());
                 if (isBulkProbe) bulk.recordProbe(result);

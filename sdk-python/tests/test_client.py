@@ -8,6 +8,7 @@ import threading
 import uuid
 from collections.abc import Callable, Iterator
 from datetime import datetime
+from enum import Enum
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from queue import SimpleQueue
 from typing import Any
@@ -15,6 +16,7 @@ from typing import Any
 import pytest
 
 from fenceq import AsyncClient, Client, ClientOptions, FenceqError, OrderingKeySuspendedError, Task, TaskRequest
+from fenceq._request import format_path
 
 LEASED_TASK = {
     "queue": "q",
@@ -174,3 +176,32 @@ def test_token_appears_in_no_text() -> None:
     with pytest.raises(ValueError, match="token") as refusal:
         AsyncClient("127.0.0.1:1", options)
     assert "secret" not in f"{options} {refusal.value}"
+
+
+class Name(str, Enum):  # noqa: UP042  # Unlike that of a StrEnum, str() of a member is not its value.
+    QUEUE = "q"
+    TASK_KEY = "charge"
+    ORDERING_KEY = "account"
+
+
+def test_enum_members_name_the_same_task_as_their_values(client: Client) -> None:
+    def fail_enqueue() -> None:
+        request = TaskRequest(Name.TASK_KEY, "", ordering_key=Name.ORDERING_KEY, run_at=datetime(2030, 1, 1))
+        with pytest.raises(FenceqError, match="time zone"):
+            client.enqueue_task(Name.QUEUE, request)
+
+    successor = TaskRequest("refund", "", ordering_key="account")
+    fail_enqueue()
+    with pytest.raises(OrderingKeySuspendedError):
+        client.enqueue_task("q", successor)
+    client.enqueue_task("q", TaskRequest("charge", "", ordering_key="account"))
+    assert client.enqueue_task("q", successor).task_id == 1
+
+    fail_enqueue()
+    client.resume_ordering_key(Name.QUEUE, Name.ORDERING_KEY)
+    assert client.enqueue_task("q", successor).task_id == 1
+
+
+def test_path_has_the_values_of_enum_members() -> None:
+    path = format_path(Name.QUEUE, "tasks", Name.TASK_KEY, orderingKey=Name.ORDERING_KEY, waitMillis=5)
+    assert path == "/v1/queues/q/tasks/charge?orderingKey=account&waitMillis=5"

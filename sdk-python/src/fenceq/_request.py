@@ -63,9 +63,17 @@ class EncodedTask:
     call_time: float = field(default_factory=monotonic)
 
 
+def _convert_to_text(value: object) -> str:
+    """Returns the characters of a string as JSON has them, whereas str() of a (str, Enum) member is "Class.MEMBER".
+
+    A value of another type stands for the text that a corrected call would pass.
+    """
+    return str.__str__(value) if isinstance(value, str) else str(value)
+
+
 def encode_task(queue: str, request: TaskRequest) -> EncodedTask:
-    # A key of a wrong type stands for the text that a corrected call would pass.
-    identity = str(queue), str(request.task_key), None if request.ordering_key is None else str(request.ordering_key)
+    ordering_key = None if request.ordering_key is None else _convert_to_text(request.ordering_key)
+    identity = _convert_to_text(queue), _convert_to_text(request.task_key), ordering_key
     try:
         payload = _encode_payload(request.payload)
         fields = {
@@ -77,7 +85,7 @@ def encode_task(queue: str, request: TaskRequest) -> EncodedTask:
             "scheduleAt": _convert_to_epoch_millis("schedule_at", request.schedule_at),
             **encode_content(request.headers, request.delay, request.trace_context),
         }
-        digest = hashlib.sha256(len(payload).to_bytes(8) + payload + (identity[2] or "").encode()).digest()
+        digest = hashlib.sha256(len(payload).to_bytes(8) + payload + (ordering_key or "").encode()).digest()
         # The JSON encoder would scan the payload for characters to escape.
         encoded = b'{"payloadBase64":"%b",%b' % (b64encode(payload), encode_json(fields)[1:])
         return EncodedTask(*identity, encoded, int.from_bytes(digest[:8]))
@@ -124,7 +132,8 @@ def filter_trace_context(carrier: Mapping[str, str]) -> dict[str, str]:
 
 def format_path(*segments: str, **query: object) -> str:
     """Returns the path /v1/queues/SEGMENT/..., with the query parameters that are not None."""
-    parameters = urlencode({name: value for name, value in query.items() if value is not None}, quote_via=quote)
+    texts = {name: _convert_to_text(value) for name, value in query.items() if value is not None}
+    parameters = urlencode(texts, quote_via=quote)
     return "/v1/queues/" + "/".join(quote(segment, safe="") for segment in segments) + (parameters and f"?{parameters}")
 
 

@@ -17,9 +17,9 @@ Seed 1 at 300 tasks/s and seed 40 at 1,000 tasks/s failed on liveness, on 32 cor
 
 | Question | Result |
 |---|---|
-| Did the changes after c3f71ba0 cause the slow start? | No difference showed. Side by side on eight shared CPUs with the earlier workload, both builds needed 15 to 20 s to reach 300 tasks/s. The cold JVMs' threads waited for a CPU five to eight times as long as they ran, a commit took 130 to 350 ms, and most leases of 2 s expired. |
+| Did the changes after c3f71ba0 cause the slow start? | No difference showed. Side by side on eight shared CPUs with the earlier workload, both builds needed 15 to 20 s to reach 300 tasks/s. The cold JVMs' threads waited for a CPU four to nine times as long as they ran, a commit took 130 to 350 ms, and most leases of 2 s expired. |
 | Why was one broker of three removed four times in 33 s? | It missed its heartbeats within 12 s of each return, and `FalseRemovals` applied only above 32 brokers. Short absences now count in any cluster: `MemberRegistryTest.stopsRemovingMembersOfASmallClusterThatReturnSoon`. By the log's times, that would have prevented two of five false removals. The gain was not measured on real processes. |
-| Why did a task wait for 123 s? | The workload's `maxLeased` of 60. Its busiest queues had over 1,400 ready tasks and 10 to 25 leases, while queues without a limit had at most 3 ready tasks. Without the limit, seed 40 passed. |
+| Why did a task wait for 123 s? | The workload's `maxLeased` of 60. Its busiest queues had over 1,400 ready tasks and 10 to 25 leases, while queues without a limit had at most 3 ready tasks. Without the limit, seed 40 passed. With it and the fix above, it still failed at a load average of 75, with a wait of 36 s against a limit of 32 s. |
 | Do permits have a threshold of latency? | That was a wrong guess. In the simulation with 4 or 32 partitions, a permit served one task per 4.0 to 4.9 commits, for commits of 100 to 600 ms. With one partition it needed 4 to 11; the cause is unknown. |
 
 ## Not solved

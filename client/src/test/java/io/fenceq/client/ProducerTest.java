@@ -860,8 +860,11 @@ class ProducerTest {
         enqueueBatch("k", "charge");
         getStream().accept(takeEnqueue("charge"));
         var results = enqueueBatch("k", "charge", "refund");
-        getStream().accept(answerLookups("charge").get(0));
-        for (var result : results) assertNotNull(result.getNow(null));
+        Request repeat = Iterables.getOnlyElement(answerLookups("charge"));
+        assertEquals(List.of("refund"), listTaskKeys(repeat));
+        getStream().accept(repeat);
+        assertTrue(results.get(0).getNow(null).getDuplicate());
+        assertFalse(results.get(1).getNow(null).getDuplicate());
 
         // A reuse of the expired task key is a new call, which does not pass a later failure.
         enqueueBatch("k", "fee");

@@ -52,10 +52,15 @@ public final class HistoryChecker {
         this.operations = new OperatorChecker(tasks, violations, clock);
     }
 
-    /** Accepts that groups grow to {@code maxPartitionCount}. Call it before the first task. Returns the live counts of tasks by partition index. */
+    /** Prepares for splits up to {@code maxPartitionCount}. Call it before the first task. Returns the live counts of tasks by partition index. */
     public AtomicLongArray allowSplits(int maxPartitionCount) {
         tasks.allowSplits(maxPartitionCount);
         return requireNonNull(tasks.getSplitTaskCounts());
+    }
+
+    /** Accepts {@code partitionCount} from now on. Call it for each queue of the group, after {@link #allowSplits}. */
+    public void recordSplitRequested(int queueIndex, int partitionCount) {
+        tasks.getPartitionCounts(queueIndex).addCount(partitionCount);
     }
 
     public ReceiptChecker getReceipts() {

@@ -49,15 +49,14 @@ public final class ReadChecker {
     public void recordWatermarks(WatermarkRequest request, Queue queue) {
         PartitionHistory[] partitions = tasks.getPartitions(request.queueIndex);
         int count = queue.getPartitionsCount();
+        PartitionCounts allowedCounts = tasks.getPartitionCounts(request.queueIndex);
         // After a split, a sample has at least the partitions that had a task when it was requested.
-        boolean isBeforeSplit = tasks.getSplitTaskCounts() != null
-                && count > 0
-                && count < partitions.length
-                && request.floors.stream().skip(count).allMatch(floor -> floor.readWatermark() == 0);
-        if (count != partitions.length && !isBeforeSplit) {
+        if (!allowedCounts.containsCount(count)
+                || request.floors.stream().skip(count).anyMatch(floor -> floor.readWatermark() > 0)) {
             violations.addViolation(
                     ViolationType.UNEXPECTED_ERROR,
-                    queue.getPartitionsCount() + " partitions instead of " + partitions.length,
+                    count + " partitions instead of one of " + allowedCounts
+                            + " that includes every partition with a task",
                     queue.getQueue());
             return;
         }

@@ -41,6 +41,7 @@ final class TaskTable {
     private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
     private final Map<Long, TaskHistory> unfinishedTasksByIndex = new ConcurrentHashMap<>(1 << 16);
     private final PartitionHistory[][] partitionsByQueue;
+    private final PartitionCounts[] partitionCountsByQueue;
     private final FinishedTasks finishedTasks;
     private final ViolationLog violations;
     private final DispatchListener listener;
@@ -58,6 +59,8 @@ final class TaskTable {
         this.violations = violations;
         this.listener = listener;
         Arrays.setAll(stripes, index -> new Stripe());
+        partitionCountsByQueue = new PartitionCounts[queueCount];
+        Arrays.setAll(partitionCountsByQueue, index -> new PartitionCounts(partitionCount));
         partitionsByQueue = new PartitionHistory[queueCount][partitionCount];
         for (PartitionHistory[] partitions : partitionsByQueue) {
             Arrays.setAll(partitions, index -> new PartitionHistory());
@@ -83,6 +86,11 @@ final class TaskTable {
     /** Needs no lock. */
     PartitionHistory[] getPartitions(int queueIndex) {
         return partitionsByQueue[queueIndex];
+    }
+
+    /** Needs no lock. */
+    PartitionCounts getPartitionCounts(int queueIndex) {
+        return partitionCountsByQueue[queueIndex];
     }
 
     /** Needs no lock. */
@@ -113,12 +121,14 @@ final class TaskTable {
 
     /** Records the identity that a response or hand-out gives to {@code task}. Returns false if it is a wrong one. */
     boolean recordTaskId(TaskHistory task, int partitionIndex, long taskId) {
-        PartitionHistory[] partitions = partitionsByQueue[task.description.queueIndex()];
-        if (taskId <= 0 || partitionIndex < 0 || partitionIndex >= partitions.length) {
+        int queueIndex = task.description.queueIndex();
+        if (taskId <= 0
+                || partitionIndex < 0
+                || partitionIndex >= getPartitionCounts(queueIndex).getMaxCount()) {
             violations.addViolation(CORRUPTED_TASK, "invalid ID " + taskId + " or partition " + partitionIndex, task);
             return false;
         }
-        PartitionHistory partition = partitions[partitionIndex];
+        PartitionHistory partition = partitionsByQueue[queueIndex][partitionIndex];
         if (task.taskId != 0) {
             boolean isSame = task.taskId == taskId && (task.isRestored || task.partition == partition);
             if (!isSame) {
@@ -145,10 +155,7 @@ final class TaskTable {
 
     private void checkCommitOrder(TaskHistory task, int partitionIndex) {
         KeyHistory key = task.key;
-        // A split moves a key only to a higher partition, where its tasks get higher IDs.
-        boolean isMove =
-                splitTaskCounts != null && (partitionIndex > key.partition) == (task.taskId > key.partitionTaskId);
-        if (key.partition >= 0 && key.partition != partitionIndex && !isMove) {
+        if (key.partition >= 0 && key.partition != partitionIndex && !isMovedBySplit(task, partitionIndex)) {
             violations.addViolation(
                     REORDERED_TASK, "its key is in partitions " + key.partition + " and " + partitionIndex, task);
         }
@@ -162,6 +169,15 @@ final class TaskTable {
                 || (!task.hasUndefinedOrder && task.description.index() < key.highestDeliveredIndex)) {
             violations.addViolation(REORDERED_TASK, "committed out of call order", task);
         }
+    }
+
+    /** A split moves a key only to a descendant partition, where its tasks get higher IDs. IDs arrive in any order. */
+    private boolean isMovedBySplit(TaskHistory task, int partitionIndex) {
+        KeyHistory key = task.key;
+        PartitionCounts counts = getPartitionCounts(task.description.queueIndex());
+        return task.taskId > key.partitionTaskId
+                ? counts.isDescendant(partitionIndex, key.partition)
+                : task.taskId < key.partitionTaskId && counts.isDescendant(key.partition, partitionIndex);
     }
 
     private static boolean isInCallOrder(@Nullable TaskHistory first, @Nullable TaskHistory second) {

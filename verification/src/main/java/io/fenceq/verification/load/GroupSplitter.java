@@ -73,6 +73,8 @@ final class GroupSplitter {
         String group = context.codec().getGroupName(queueIndex);
         Request.Builder request = Request.newBuilder();
         request.getUpdateGroupBuilder().setGroup(group).setPartitionCount(partitionCount);
+        for (int offset = 0; offset < queues.countPerGroup(); offset++)
+            context.checker().recordSplitRequested(queueIndex + offset, partitionCount);
         long startNanos = System.nanoTime();
         client.callAsync(request.build()).whenComplete((response, error) -> {
             if (error == null) {

@@ -16,13 +16,21 @@ final class ScriptedHistory implements DispatchListener {
 
     record Dispatch(long latencyMillis, boolean hasWaited) {}
 
-    final HistoryChecker checker = new HistoryChecker(2, 1, FINISHED_TASK_CAPACITY, this::readClock, this);
+    final HistoryChecker checker;
     final List<Dispatch> dispatches = new ArrayList<>();
     int finishedCount;
     int cancelledCount;
     private long nowNanos;
     private long nextTaskIndex;
     private int nextWorkerIndex;
+
+    ScriptedHistory() {
+        this(1);
+    }
+
+    ScriptedHistory(int partitionCount) {
+        checker = new HistoryChecker(2, partitionCount, FINISHED_TASK_CAPACITY, this::readClock, this);
+    }
 
     long readClock() {
         nowNanos += 1000;

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.access.Action;
+import io.fenceq.core.access.Principal;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
@@ -32,6 +34,27 @@ class SplitTest {
     private static final int PARTITION_COUNT = 8;
 
     private SingleBroker broker = SingleBroker.createWithTwoGateways();
+
+    @Test
+    void groupUpdateNeedsATokenForAllQueuesOfTheGroup() {
+        broker.createQueue("charges", "");
+        broker.createQueue("refunds", "");
+        String feedUpdate = "update_group {group: 'payments' event_retention_millis: 60000}";
+        for (List<String> selectors : List.of(List.of("payments"), List.of("payments", "charges", "char*"))) {
+            broker.setPrincipal(new Principal("operator", "ID", Set.of(Action.ADMINISTER), selectors));
+            broker.assertFails(ErrorCode.PERMISSION_DENIED, createSplit(2));
+            assertEquals(
+                    "token operator does not cover all queues of orderingGroup=payments",
+                    broker.assertFails(ErrorCode.PERMISSION_DENIED, feedUpdate));
+            var group = broker.call("get_group {group: 'payments'}").getGetGroup();
+            assertEquals(1, group.getPartitionCount());
+            assertEquals(0, group.getEventRetentionMillis());
+        }
+        broker.setPrincipal(
+                new Principal("operator", "ID", Set.of(Action.ADMINISTER), List.of("payments", "charges", "ref*")));
+        splitGroup(2);
+        assertEquals(60_000, broker.call(feedUpdate).getUpdateGroup().getEventRetentionMillis());
+    }
 
     @Test
     void acceptsOnlyMultiplesUpToTheShardCount() {

@@ -17,6 +17,7 @@ import io.fenceq.protocol.v1.UpdateGroupRequest;
 
 /** Reads or changes the catalog's row of an ordering group. The answer is the resulting row. */
 public final class GroupOperation extends RequestOperation {
+    private final GroupAccessCheck access = new GroupAccessCheck(this);
     private final GroupSplitter splitter = new GroupSplitter(this);
 
     public GroupOperation(Shard shard, ShardCall call) {
@@ -36,6 +37,7 @@ public final class GroupOperation extends RequestOperation {
             GroupRecord previous = row.getValue();
 
             if (previous != null) {
+                if (request.hasCaller() && !access.checkCaller(row)) return;
                 GroupRecord next = splitter.splitGroup(previous);
                 if (next == null) return;
                 row.setValue(updateFeed(next, clientRequest.getUpdateGroup()));

@@ -87,8 +87,8 @@ final class GroupAccessCheck {
             remainingSelectors.remove();
             return;
         }
-        ReadResult.Rows page =
-                operation.requireNames(RowKeys.QUEUE_NAME, Selectors.getStem(selector), pageToken, Paging.MAX_PAGE_SIZE);
+        ReadResult.Rows page = operation.requireNames(
+                RowKeys.QUEUE_NAME, Selectors.getStem(selector), pageToken, Paging.MAX_PAGE_SIZE);
         if (page == null) return;
         operation.forgetScan();
         for (ReadResult.Row row : page.rows()) {
@@ -106,8 +106,10 @@ final class GroupAccessCheck {
         if (isMember && queue.getQueueId() <= checkedScope.lastQueueId()) matchCount++;
     }
 
-    @Nullable QueueDescriptor requireQueue(String name) {
-        return operation.requireMessage(RowKeys.forName(RowKeys.QUEUE_NAME, name), QueueDescriptor.parser())
+    @Nullable
+    QueueDescriptor requireQueue(String name) {
+        return operation
+                .requireMessage(RowKeys.forName(RowKeys.QUEUE_NAME, name), QueueDescriptor.parser())
                 .getValue();
     }
 }

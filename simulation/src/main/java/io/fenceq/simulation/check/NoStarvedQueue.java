@@ -4,12 +4,15 @@ import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Table;
 import io.fenceq.core.common.PriorityShare;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.RateLimitRecord;
+import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.simulation.runtime.Scheduler;
@@ -33,15 +36,28 @@ final class NoStarvedQueue implements Invariant {
     /** A partition may wait for this many more with each other partition of its queue. */
     private static final int HAND_OUTS_PER_PARTITION = 10;
 
+    /** The hand-outs that a wait counts. A reached maxLeased excuses only those that did not take one of its permits. */
+    private enum Competitors {
+        ALL_QUEUES,
+        SAME_SHARED_LIMIT,
+        SAME_QUEUE
+    }
+
     /** The partition of a queue in {@code shard}, or the whole queue if that is null. */
     private record Scope(long queueId, @Nullable CommittedShard shard) {}
 
-    /** The period in which a scope has had ready tasks and no lease. It counts hand-outs by the client's name. */
-    private record Wait(long startNanos, Multiset<String> clientNames) {}
+    /**
+     * The period in which a scope has had ready tasks and no lease. It counts hand-outs by the client's name: all of them, and those
+     * of a higher priority.
+     */
+    private record Wait(long startNanos, Multiset<String> clientNames, Multiset<String> higherPriorityClientNames) {}
+
+    private record Lease(long queueId, long taskId, int attempt) {}
 
     private final CommittedState state;
     private final Scheduler scheduler;
-    private final Map<Scope, Wait> waitsByScope = new HashMap<>();
+    private final Table<Scope, Competitors, Wait> waits = HashBasedTable.create();
+    private final Map<Lease, Integer> inheritedPrioritiesByLease = new HashMap<>();
     private boolean isStarted;
 
     NoStarvedQueue(CommittedState state, Scheduler scheduler) {
@@ -57,71 +73,106 @@ final class NoStarvedQueue implements Invariant {
     public void checkCommit(AppliedCommit commit) {
         for (AppliedCommit.TaskChange change : commit.changes()) {
             if (!change.hasNewAttempt()) continue;
-            waitsByScope.remove(new Scope(change.after().getQueueId(), null));
-            waitsByScope.remove(new Scope(change.after().getQueueId(), commit.shard()));
+            TaskRecord task = change.after();
+            waits.rowMap().remove(new Scope(task.getQueueId(), null));
+            waits.rowMap().remove(new Scope(task.getQueueId(), commit.shard()));
+            int priority = change.before().getInheritedPriority();
+            if (priority > 0)
+                inheritedPrioritiesByLease.put(
+                        new Lease(task.getQueueId(), task.getTaskId(), task.getAttempt()), priority);
         }
     }
 
     /** {@code selectors} are those of the stream or the poll that has received {@code handOut}. */
     void checkTurns(String clientName, List<String> selectors, LeasedTask handOut) {
         if (!isStarted) return;
+        QueueDescriptor source = state.queuesByName.get(handOut.getQueue());
+        int priority = source == null ? 0 : findPriority(source, handOut);
         for (QueueDescriptor queue : state.queuesByName.values()) {
-            List<Scope> readyScopes = listReadyScopes(queue);
-            if (!Selectors.includesSelector(selectors, queue.getName())) continue;
-            for (Scope scope : readyScopes) {
-                Wait wait = waitsByScope.computeIfAbsent(
-                        scope, key -> new Wait(scheduler.getTimeNanos(), HashMultiset.create()));
-                wait.clientNames.add(clientName);
-                long waitNanos = scheduler.getTimeNanos() - wait.startNanos;
-                // A partition shares the turns and the permits of its queue with the other partitions.
-                long factor = scope.shard == null ? 1 : queue.getGroup().getPartitionCount();
-                checkInvariant(
-                        wait.clientNames.count(clientName)
-                                        <= (MAX_OTHER_HAND_OUTS + (factor - 1) * HAND_OUTS_PER_PARTITION)
-                                                * countTurnsPerRound(queue)
-                                || waitNanos <= MAX_WAIT_NANOS + factor * computePermitIntervalNanos(queue),
-                        "queue=%s starves in shard=%s: it has had ready tasks and no lease for %s ms, in which %s received %s tasks, the last from queue=%s",
-                        queue.getName(),
-                        scope.shard == null ? "any" : scope.shard.id,
-                        waitNanos / MILLI,
-                        clientName,
-                        wait.clientNames.count(clientName),
-                        handOut.getQueue());
+            for (Competitors competitors : Competitors.values()) {
+                List<Scope> readyScopes = listReadyScopes(queue, competitors);
+                if (!Selectors.includesSelector(selectors, queue.getName())
+                        || !isCompetitor(source, queue, competitors)) continue;
+                for (Scope scope : readyScopes) {
+                    Wait wait = waits.row(scope)
+                            .computeIfAbsent(
+                                    competitors,
+                                    key -> new Wait(
+                                            scheduler.getTimeNanos(), HashMultiset.create(), HashMultiset.create()));
+                    wait.clientNames.add(clientName);
+                    if (priority > queue.getSettings().getPriority()) wait.higherPriorityClientNames.add(clientName);
+                    checkWait(queue, scope, wait, clientName, handOut);
+                }
             }
         }
     }
 
-    /** Returns the scopes of {@code queue} that have ready tasks, and ends the waits of the others. */
-    private List<Scope> listReadyScopes(QueueDescriptor queue) {
+    private void checkWait(QueueDescriptor queue, Scope scope, Wait wait, String clientName, LeasedTask handOut) {
+        long waitNanos = scheduler.getTimeNanos() - wait.startNanos;
+        // A partition shares the turns and the permits of its queue with the other partitions.
+        long factor = scope.shard == null ? 1 : queue.getGroup().getPartitionCount();
+        long maxTurnCount = MAX_OTHER_HAND_OUTS + (factor - 1) * HAND_OUTS_PER_PARTITION;
+        // Each task of a higher priority that this worker receives can extend one turn to a round.
+        long roundCount = Math.min(maxTurnCount, wait.higherPriorityClientNames.count(clientName));
+        checkInvariant(
+                wait.clientNames.count(clientName) <= maxTurnCount + roundCount * (PriorityShare.TURNS_PER_ROUND - 1)
+                        || waitNanos <= MAX_WAIT_NANOS + factor * computePermitIntervalNanos(queue),
+                "queue=%s starves in shard=%s: it has had ready tasks and no lease for %s ms, in which %s received %s tasks, the last from queue=%s",
+                queue.getName(),
+                scope.shard == null ? "any" : scope.shard.id,
+                waitNanos / MILLI,
+                clientName,
+                wait.clientNames.count(clientName),
+                handOut.getQueue());
+    }
+
+    private int findPriority(QueueDescriptor queue, LeasedTask handOut) {
+        var lease = new Lease(queue.getQueueId(), handOut.getTaskId(), handOut.getAttempt());
+        return Math.max(queue.getSettings().getPriority(), inheritedPrioritiesByLease.getOrDefault(lease, 0));
+    }
+
+    /** {@code source} is null if the queue of the hand-out has been deleted. */
+    private static boolean isCompetitor(
+            @Nullable QueueDescriptor source, QueueDescriptor queue, Competitors competitors) {
+        return switch (competitors) {
+            case ALL_QUEUES -> true;
+            case SAME_SHARED_LIMIT -> source != null && hasSameSharedLimit(source, queue);
+            case SAME_QUEUE -> source != null && source.getQueueId() == queue.getQueueId();
+        };
+    }
+
+    private static boolean hasSameSharedLimit(QueueDescriptor first, QueueDescriptor second) {
+        String name = first.getSettings().getRateLimit();
+        return !name.isEmpty() && name.equals(second.getSettings().getRateLimit());
+    }
+
+    /** Returns the scopes of {@code queue} that have ready tasks and wait for {@code competitors}, and ends the waits of the others. */
+    private List<Scope> listReadyScopes(QueueDescriptor queue, Competitors competitors) {
         List<Scope> scopes = new ArrayList<>();
-        boolean mayLease = !isAtLeaseLimit(queue);
+        boolean isExcused = switch (competitors) {
+            case ALL_QUEUES -> isAtOwnLeaseLimit(queue) || isAtSharedLeaseLimit(queue);
+            case SAME_SHARED_LIMIT -> isAtOwnLeaseLimit(queue);
+            case SAME_QUEUE -> false;
+        };
         for (CommittedShard shard : state.shards) {
             var scope = new Scope(queue.getQueueId(), shard);
-            if (mayLease && hasReadyTasks(shard.partitionsByQueueId.get(queue.getQueueId()))) scopes.add(scope);
-            else waitsByScope.remove(scope);
+            if (!isExcused && hasReadyTasks(shard.partitionsByQueueId.get(queue.getQueueId()))) scopes.add(scope);
+            else waits.remove(scope, competitors);
         }
         var queueScope = new Scope(queue.getQueueId(), null);
-        if (scopes.isEmpty()) waitsByScope.remove(queueScope);
+        if (scopes.isEmpty()) waits.remove(queueScope, competitors);
         else scopes.add(queueScope);
         return scopes;
     }
 
-    /** Beside a higher priority, a queue has only a share of its turns. */
-    private int countTurnsPerRound(QueueDescriptor queue) {
-        int priority = queue.getSettings().getPriority();
-        return state.queuesByName.values().stream()
-                        .anyMatch(other -> other.getSettings().getPriority() > priority)
-                ? PriorityShare.TURNS_PER_ROUND
-                : 1;
+    private boolean isAtOwnLeaseLimit(QueueDescriptor queue) {
+        return isAtLeaseLimit(queue.getSettings().getMaxLeased(), other -> other.getQueueId() == queue.getQueueId());
     }
 
-    private boolean isAtLeaseLimit(QueueDescriptor queue) {
+    private boolean isAtSharedLeaseLimit(QueueDescriptor queue) {
         RateLimitRecord shared = state.rateLimitsByName.get(queue.getSettings().getRateLimit());
-        return isAtLeaseLimit(queue.getSettings().getMaxLeased(), other -> other.getQueueId() == queue.getQueueId())
-                || (shared != null
-                        && isAtLeaseLimit(
-                                shared.getRate().getMaxLeased(),
-                                other -> other.getSettings().getRateLimit().equals(shared.getName())));
+        return shared != null
+                && isAtLeaseLimit(shared.getRate().getMaxLeased(), other -> hasSameSharedLimit(other, queue));
     }
 
     private boolean isAtLeaseLimit(int maxLeased, Predicate<QueueDescriptor> isIncluded) {

@@ -29,6 +29,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [What a task costs its owner](owner-cost.md) | CPU time per task |
 | [What the flat path gained in a cluster](flat-path-measurements.md) | Alternating runs against 0.4.1 |
 | [An owner without message objects](flat-owner.md) | Decoding in place, tables by digest, and one output buffer per commit |
+| [Where the time goes on 12 cores](where-the-time-goes.md) | The main job beside its limit, and what stands in the way |
 | [Chunks that fit the cache](cache-sized-chunks.md) | Large batches at the owner, and what the compiler inlines |
 | [Deciding an enqueue without a read](key-filter.md) | Filters of task keys and ordering keys at the owner |
 | [Releasing a commit's results](commit-release.md) | One copy per run of responses |

@@ -84,6 +84,16 @@ ancestor served could duplicate one of those. Both come from one broken invarian
 The cost is a read and a scan of another shard for each leaving key with a task, also after a restore, where nothing is found. With 22,000 keys in 8 partitions, a whole `cluster up --restore` took 14 s on a busy machine, and cancelled nothing; the share of this step is not measured.
 Without the step, 8 of the 40 seeds of `RandomSplitLossTest` fail. A key whose history has expired leaves no trace, and no task or task key to conflict with.
 
+A pause from before 0.5.0 has no index row and names no group, so that step missed it, and a batch then duplicated a task of the new partition.
+
+| Option | Result |
+|---|---|
+| Scan the key rows | Neither store can scan that table. |
+| Migrate such pauses before a split | They cannot be listed, and the loss can undo the migration too. |
+| Check the pause at its key's first request after a loss (chosen) | Each request for a key of such a group visits the ancestor, so none passes unchecked. `LegacyPauseCheck` ends the pause or indexes it, once per key. |
+
+Reading for this also showed that a key row took its index row for granted whenever it was paused, so pausing such a key again did not index it either.
+
 ## Searches
 
 A search visits a group through its queues, and a queue that has been idle since the split has no new partitions, so it missed moved keys. An ancestor now names the key's later
@@ -91,5 +101,4 @@ partitions, and the gateway probes them if no shard has found the key. Making th
 
 ## What remains
 
-- A pause from before 0.5.0 has no index row and names no group. If a recovery revives it for a moved key without a task, the ancestor keeps that key.
 - An ancestor keeps its row of about 100 bytes after the group is deleted.

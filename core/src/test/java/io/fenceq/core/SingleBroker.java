@@ -243,7 +243,8 @@ final class SingleBroker implements Clock {
         commit.mutations().forEach(new Mutations.Visitor() {
             @Override
             public void put(byte[] key, byte[] value, long expiresAtMillis) {
-                mutations.put(key, convertValue.apply(key, value), expiresAtMillis);
+                byte[] convertedValue = convertValue.apply(key, value);
+                if (convertedValue != null) mutations.put(key, convertedValue, expiresAtMillis);
             }
 
             @Override

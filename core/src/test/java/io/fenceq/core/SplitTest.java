@@ -1,5 +1,7 @@
 package io.fenceq.core;
 
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.KeyRecord;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -239,12 +241,7 @@ class SplitTest {
     @Test
     void assumesThatAGroupOfAnEarlierReleaseHasOpenWindows() {
         broker.createQueue("charges", "");
-        broker.restartWithWrites(broker.convertSnapshot((key, value) -> key[0] == RowKeys.GROUP_NAME
-                ? RowValues.parseValue(GroupRecord.parser(), value).toBuilder()
-                        .clearHasFilteredKeys()
-                        .build()
-                        .toByteArray()
-                : value));
+        broker.restartWithWrites(broker.convertSnapshot(SplitTest::convertToEarlierRelease));
         broker.assertFails(ErrorCode.QUEUE_CONFLICT, createSplit(PARTITION_COUNT));
         broker.call(createSplit(PARTITION_COUNT).replace("}", " narrow_deduplication: true}"));
     }
@@ -433,6 +430,61 @@ class SplitTest {
         enqueueBatch(findKey(5), "first", "second");
         enqueueTask(findKey(3), "held", "");
         assertEquals(List.of("second"), broker.drainTasks());
+    }
+
+    /** The other key's pause names no group either, and a second loss revives it after it has got one. */
+    @Test
+    void endsARevivedPauseOfAnEarlierReleaseOnlyIfItsKeyHasMoved() {
+        broker.createQueue("charges", "");
+        setPaused(findKey(5), true);
+        setPaused(findKey(3), true);
+        List<WriteOperation> snapshot = broker.convertSnapshot(SplitTest::convertToEarlierRelease);
+        broker.restartWithWrites(snapshot);
+        setPaused(findKey(5), false);
+        broker.call(createSplit(PARTITION_COUNT).replace("}", " narrow_deduplication: true}"));
+        assertEquals(5, enqueueTask(findKey(5), "first", "").getPartition());
+        broker.drainTasks();
+        broker.restoreShards(snapshot, shard -> shard == 0);
+
+        assertEquals(
+                List.of(5, 5),
+                enqueueBatch(findKey(5), "first", "second").stream()
+                        .map(result -> result.getTask().getPartition())
+                        .toList());
+        assertTrue(broker.call("get_ordering_key {queue: 'charges' ordering_key: '" + findKey(3) + "'}")
+                .getGetOrderingKey()
+                .getPaused());
+        snapshot = broker.takeSnapshot();
+        assertEquals(0, enqueueTask(findKey(3), "held", "").getPartition());
+        assertEquals(List.of("second"), broker.drainTasks());
+
+        setPaused(findKey(3), false);
+        assertEquals(List.of("held"), broker.drainTasks());
+        assertEquals(3, enqueueTask(findKey(3), "moved", "").getPartition());
+        broker.drainTasks();
+        broker.restoreShards(snapshot, shard -> shard == 0);
+        enqueueBatch(findKey(3), "moved", "third");
+        assertEquals(List.of("third"), broker.drainTasks());
+    }
+
+    /** Returns the value that release 0.4.1 has in the row, or null if it lacks the row. */
+    private static byte[] convertToEarlierRelease(byte[] key, byte[] value) {
+        if (key[0] == RowKeys.PAUSED_KEY) return null;
+        if (key[0] == RowKeys.KEY)
+            return RowValues.parseValue(KeyRecord.parser(), value).toBuilder()
+                    .clearPausedGroupId()
+                    .build()
+                    .toByteArray();
+        if (key[0] == RowKeys.GROUP_NAME)
+            return RowValues.parseValue(GroupRecord.parser(), value).toBuilder()
+                    .clearHasFilteredKeys()
+                    .build()
+                    .toByteArray();
+        if (key[0] != RowKeys.QUEUE_NAME
+                && (key[0] != RowKeys.PARTITION || key[key.length - 1] != RowKeys.DESCRIPTOR_SUFFIX)) return value;
+        var queue = RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder();
+        queue.getGroupBuilder().clearHasFilteredKeys();
+        return queue.build().toByteArray();
     }
 
     /** Passed requests make the ancestor publish a summary, and the later partitions load it. */

@@ -216,7 +216,7 @@ final class EnqueueOperation extends RequestOperation {
                 this, first.partition, first.keyRow == null ? first.newTask.taskKey : first.newTask.orderingKey);
         KeyRow key = first.keyRow == null ? null : (KeyRow) shard.storage.rows.getLoadedRow(RowKeys.KEY, first.keyRow);
         if (!custody.checkAncestors(this::mayHaveRowsIn, (key != null && key.exists()) || hasAllTasks())
-                || !custody.checkReservations(key)) return false;
+                || !custody.checkDecidable(key)) return false;
         if (custody.hasLeft(key)) formerCustody = custody;
         else if (hasDeduplication) custody.recordDeduplication();
         return true;

@@ -31,6 +31,7 @@ final class KeyCustody {
     private final Shard shard;
     private final GroupRecord group;
     private final int partition;
+    private final byte[] routingKey;
     /** Null unless the key belongs to a later partition. */
     private final @Nullable Split departure;
 
@@ -42,6 +43,7 @@ final class KeyCustody {
         shard = operation.shard;
         group = queuePartition.getDescriptor().getGroup();
         partition = queuePartition.getIndex();
+        routingKey = key;
         int latestPartition = Partitioning.getPartition(key, 0, key.length, group.getPartitionCount());
         if (latestPartition == partition) {
             departure = null;
@@ -89,14 +91,15 @@ final class KeyCustody {
     }
 
     /**
-     * Answers, and returns false, if this partition can neither serve the key nor pass it on. A shard that has lost commits since
-     * the split may have passed the key on before, so it does not serve idle keys while it repeats its reservations.
+     * Answers, and returns false, if this partition can neither serve the key nor pass it on yet. A shard that has lost commits may
+     * have passed the key on before. So it serves no idle key while it repeats its reservations, and no key with an unchecked pause.
      */
-    boolean checkReservations(@Nullable KeyRow key) {
-        if (departure == null
-                || isReleased
-                || (key != null && key.exists())
-                || group.getSplitEpoch() > shard.dataLoss.getEpoch()) return true;
+    boolean checkDecidable(@Nullable KeyRow key) {
+        if (departure == null) return true;
+        if (key != null && key.hasLegacyPause() && shard.dataLoss.getEpoch() > 0)
+            LegacyPauseCheck.startCheck(shard, departure, key.digest, routingKey);
+        else if (isReleased || (key != null && key.exists()) || group.getSplitEpoch() > shard.dataLoss.getEpoch())
+            return true;
         operation.reject(Rejection.TOO_EARLY);
         return false;
     }

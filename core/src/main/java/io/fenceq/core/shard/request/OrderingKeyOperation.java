@@ -73,7 +73,7 @@ final class OrderingKeyOperation extends RequestOperation {
 
     /** Returns false if the operation waits or has answered. No filter knows an ancestor's changes and cancellations. */
     private boolean checkCustody(KeyCustody custody, KeyRow key) {
-        if (!custody.checkAncestors(filter -> true, key.exists()) || !custody.checkReservations(key)) return false;
+        if (!custody.checkAncestors(filter -> true, key.exists()) || !custody.checkDecidable(key)) return false;
         if (!custody.hasLeft(key)) return true;
         DeduplicationRow cancellation = requireDeduplication(RowKeys.forKeyCancellation(key.getKey()));
         if (!isWaiting())

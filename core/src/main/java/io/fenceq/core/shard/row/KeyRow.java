@@ -247,11 +247,16 @@ public final class KeyRow extends DigestRow {
 
     @Override
     public boolean exists() {
-        return hasCurrentTask() || needsIndex();
+        return hasCurrentTask() || isPaused || reservationCount > 0;
+    }
+
+    /** Returns whether a release before 0.5.0 has paused the key. Such a pause names no group, and has no index row. */
+    public boolean hasLegacyPause() {
+        return isPaused && pausedGroupId == 0;
     }
 
     /** Returns whether the row would exist without a current task, through which the shard's filters find it otherwise. */
     private boolean needsIndex() {
-        return isPaused || reservationCount > 0;
+        return pausedGroupId != 0 || reservationCount > 0;
     }
 }

@@ -1,5 +1,8 @@
 package io.fenceq.core.shard.split;
 
+import io.fenceq.core.format.RowDigest;
+import java.util.HashSet;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
@@ -34,6 +37,9 @@ public final class Split {
     private static final long SUMMARY_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
 
     public final GroupRecord group;
+
+    /** The ordering keys that this tenure is looking up in the later partitions. */
+    public final Set<RowDigest> probedKeys = new HashSet<>();
 
     private final Splits splits;
     private final ShardStorage storage;

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.takeover;
 
+import io.fenceq.core.shard.ReconciliationSteps;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;

@@ -1,5 +1,7 @@
 package io.fenceq.core.shard.takeover;
 
+import io.fenceq.core.shard.LaterPartitionProbe;
+import io.fenceq.core.shard.ReconciliationSteps;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.format.BigEndian;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * may have lost commits. A key leaves only when it is idle, so the lost commits had finished the tasks of such a key and ended its
  * pause. This cancels those tasks and ends that pause, before the shard opens. If it is interrupted, the next owner starts again.
  *
- * <p>No further key moves meanwhile, because each summary of this shard lists the keys that it has.
+ * <p>No further key moves meanwhile, because each summary of this shard lists the keys that it has. {@code LegacyPauseCheck}
+ * covers the pauses that no index lists.
  */
 final class MovedKeyReconciler {
     private static final String CANCELLATION_REASON =

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.takeover;
 
+import io.fenceq.core.shard.ReconciliationSteps;
 import static io.fenceq.core.common.Context.CATALOG_SHARD;
 import static io.fenceq.core.common.Context.MILLISECOND;
 

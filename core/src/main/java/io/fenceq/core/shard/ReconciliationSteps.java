@@ -1,11 +1,10 @@
-package io.fenceq.core.shard.takeover;
+package io.fenceq.core.shard;
 
-import io.fenceq.core.shard.Shard;
 import java.util.Iterator;
 import java.util.function.BiConsumer;
 
 /** Runs an asynchronous step for each item, a bounded number at a time. It stops when its shard closes. */
-final class ReconciliationSteps<T> {
+public final class ReconciliationSteps<T> {
     private static final int MAX_RUNNING_STEPS = 32;
 
     private final Shard shard;
@@ -22,7 +21,7 @@ final class ReconciliationSteps<T> {
     }
 
     /** {@code step} calls its second argument once. {@code onEnd} runs when the changes of all steps are committed. */
-    static <T> void runAll(Shard shard, Iterable<T> items, BiConsumer<T, Runnable> step, Runnable onEnd) {
+    public static <T> void runAll(Shard shard, Iterable<T> items, BiConsumer<T, Runnable> step, Runnable onEnd) {
         new ReconciliationSteps<>(shard, items.iterator(), step, onEnd).startRound();
     }
 

@@ -1,4 +1,4 @@
-package io.fenceq.core.shard.takeover;
+package io.fenceq.core.shard;
 
 import io.fenceq.core.format.HistoryRows;
 import io.fenceq.core.format.MutableTaskRecord;
@@ -9,7 +9,6 @@ import io.fenceq.core.format.TaskRecords;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.proto.CombinedTask;
 import io.fenceq.core.proto.TaskRecord;
-import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.protocol.v1.TaskState;
@@ -21,7 +20,7 @@ import java.util.function.Consumer;
  * Finds the ordering keys of which another shard has a task, a pause or a history entry. That shard may be serving, so its tables
  * are read in the order in which a task passes through them: scheduled tasks, combined tasks, keys, and history.
  */
-final class LaterPartitionProbe {
+public final class LaterPartitionProbe {
     private static final int MAX_PAGE_ROWS = 256;
     private static final byte SCHEDULED_TABLE = RowKeys.getStateTable(TaskState.SCHEDULED);
 
@@ -32,7 +31,7 @@ final class LaterPartitionProbe {
     private final Consumer<RowDigest> onFound;
 
     /** {@code onFound} gets each of {@code keys} that {@code laterShard} has, at least once. */
-    LaterPartitionProbe(Shard shard, int laterShard, Set<RowDigest> keys, Consumer<RowDigest> onFound) {
+    public LaterPartitionProbe(Shard shard, int laterShard, Set<RowDigest> keys, Consumer<RowDigest> onFound) {
         this.shard = shard;
         this.laterShard = laterShard;
         this.keys = keys;
@@ -40,7 +39,7 @@ final class LaterPartitionProbe {
         reader = new ForeignShardReader(shard.resources.pipelines, shard::isClosed);
     }
 
-    void start(Runnable onEnd) {
+    public void start(Runnable onEnd) {
         scanScheduledTasks(
                 RowKeys.forTable(SCHEDULED_TABLE),
                 () -> scanCombinedTasks(() -> ReconciliationSteps.runAll(shard, keys, this::probeKey, onEnd)));

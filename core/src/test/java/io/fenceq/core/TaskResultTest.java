@@ -1,5 +1,9 @@
 package io.fenceq.core;
 
+import io.fenceq.core.format.TaskRecords;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.protocol.v1.TaskStatus;
+import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -113,6 +117,76 @@ class TaskResultTest {
                 "complete_task {receipt: '" + receipt + "' result: '' next_step {queue: 'charges' payload: ''}}");
         broker.call(createCompletion(receipt, "x".repeat(4_096)));
         assertEquals(4_096, broker.getTask("charges", "a").getResult().size());
+    }
+
+    @Test
+    void findsNoTaskUnderAnotherOrderingKey() {
+        broker.call("enqueue_task {queue: 'charges' task_key: 'unordered' payload: ''}");
+        List<String> requests = List.of(
+                "get_task {%s}",
+                "get_task {%s wait_millis: 60000}",
+                "get_task_payload {%s}",
+                "send_signal {%s name: 'settled' payload: ''}",
+                "repair_task {%s action: CANCEL successors: RELEASE_SUCCESSORS}");
+        Runnable assertNotFound = () -> {
+            for (String request : requests) {
+                for (String taskKey : List.of("a", "unordered"))
+                    broker.assertFails(ErrorCode.TASK_NOT_FOUND, request.formatted(formatKeys(taskKey, "other")));
+            }
+        };
+        assertNotFound.run();
+        for (var task : broker.leaseTasks()) broker.call(createCompletion(task.getReceipt(), "approved"));
+        broker.enqueueTasks("charges", "other", "b");
+        broker.drainTasks();
+        assertNotFound.run();
+        broker.restart();
+        assertNotFound.run();
+        assertEquals("approved", getTask("a", "account").getResult().toStringUtf8());
+    }
+
+    /** A task that is cancelled while it is scheduled has no task ID, and its key has many entries of that millisecond. */
+    @Test
+    void findsEachCancelledScheduledTaskOnlyUnderItsOrderingKey() {
+        List<String> taskKeys =
+                IntStream.range(0, 150).mapToObj(index -> "scheduled" + index).toList();
+        for (int index = 0; index < taskKeys.size(); index++)
+            broker.call("enqueue_task {" + formatKeys(taskKeys.get(index), "key" + index % 2)
+                    + " payload: '' schedule_at: " + (broker.getWallMillis() + 600_000) + "}");
+        taskKeys.stream()
+                .map(taskKey -> broker.submit("repair_task {queue: 'charges' task_key: '" + taskKey
+                        + "' action: CANCEL successors: RELEASE_SUCCESSORS}"))
+                .toList()
+                .forEach(broker::await);
+        for (int index = 0; index < taskKeys.size(); index++) {
+            String taskKey = taskKeys.get(index);
+            assertEquals(
+                    TaskState.CANCELLED, getTask(taskKey, "key" + index % 2).getState());
+            broker.assertFails(
+                    ErrorCode.TASK_NOT_FOUND, "get_task {" + formatKeys(taskKey, "key" + (index + 1) % 2) + "}");
+        }
+    }
+
+    @Test
+    void findsATaskThatHasFinishedBeforeKeysHadAHistory() {
+        broker.drainTasks();
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> switch (key[0]) {
+            case RowKeys.HISTORY -> null;
+            case RowKeys.TASK ->
+                TaskRecords.parseRecord(value).toBuilder()
+                        .clearRetiredQueueId()
+                        .build()
+                        .toByteArray();
+            default -> value;
+        }));
+        assertEquals(TaskState.COMPLETED, getTask("a", "account").getState());
+    }
+
+    private TaskStatus getTask(String taskKey, String orderingKey) {
+        return broker.call("get_task {" + formatKeys(taskKey, orderingKey) + "}").getGetTask();
+    }
+
+    private static String formatKeys(String taskKey, String orderingKey) {
+        return "queue: 'charges' task_key: '" + taskKey + "' ordering_key: '" + orderingKey + "'";
     }
 
     private static String createCompletion(String receipt, String result) {

@@ -20,7 +20,8 @@ final class GetPayloadOperation extends TaskKeyOperation {
                 shard,
                 call,
                 call.request.getRequest().getGetTaskPayload().getQueue(),
-                call.request.getRequest().getGetTaskPayload().getTaskKey());
+                call.request.getRequest().getGetTaskPayload().getTaskKey(),
+ call.request.getRequest().getGetTaskPayload().getOrderingKey());
     }
 
     @Override

@@ -20,7 +20,13 @@ final class GetTaskOperation extends TaskKeyOperation {
                 shard,
                 call,
                 call.request.getRequest().getGetTask().getQueue(),
-                call.request.getRequest().getGetTask().getTaskKey());
+                call.request.getRequest().getGetTask().getTaskKey(),
+ getComparedOrderingKey(call.request.getRequest().getGetTask()));
+    }
+
+    /** A content digest covers the ordering key, and a partition replaces it. */
+    private static String getComparedOrderingKey(GetTaskRequest query) {
+        return query.hasContentDigest() || query.hasPartition() ? "" : query.getOrderingKey();
     }
 
     @Override

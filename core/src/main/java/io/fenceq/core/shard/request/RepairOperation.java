@@ -41,7 +41,8 @@ final class RepairOperation extends TaskKeyOperation {
                 shard,
                 call,
                 call.request.getRequest().getRepairTask().getQueue(),
-                call.request.getRequest().getRepairTask().getTaskKey());
+                call.request.getRequest().getRepairTask().getTaskKey(),
+ call.request.getRequest().getRepairTask().getOrderingKey());
         repair = request.getRequest().getRepairTask();
     }
 

@@ -22,7 +22,8 @@ final class SignalOperation extends TaskKeyOperation {
                 shard,
                 call,
                 call.request.getRequest().getSendSignal().getQueue(),
-                call.request.getRequest().getSendSignal().getTaskKey());
+                call.request.getRequest().getSendSignal().getTaskKey(),
+ call.request.getRequest().getSendSignal().getOrderingKey());
         signal = request.getRequest().getSendSignal();
     }
 
@@ -31,13 +32,7 @@ final class SignalOperation extends TaskKeyOperation {
         TaskSignals signals = task.record.signals;
         ReceivedSignal earlier = SignalRecords.findReceived(signals, signal.getName());
         long contentDigest = shard.resources.rowKeys.digestContent("", signal.getPayload());
-        if (signal.hasOrderingKey()
-                && !task.isRetired()
-                && !signal.getOrderingKey().equals(task.record.getOrderingKey())) {
-            failAfterCommit(
-                    ErrorCode.TASK_NOT_FOUND,
-                    "taskKey=" + taskKey + " does not have orderingKey=" + signal.getOrderingKey());
-        } else if (earlier != null && earlier.getContentDigest() == contentDigest) {
+        if (earlier != null && earlier.getContentDigest() == contentDigest) {
             replyWithSignal(earlier, !isOwnEffect(earlier.getCallId(), call.callId));
         } else if (earlier != null) {
             failAfterCommit(

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.request;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.shard.RequestOperation;
@@ -16,8 +17,13 @@ abstract class TaskKeyOperation extends RequestOperation {
     /** Present if {@code taskKey} names a later step. The request then has the ID of the task's first queue. */
     final @Nullable StepKey stepKey;
 
-    TaskKeyOperation(Shard shard, ShardCall call, String queue, String taskKey) {
+    private final String orderingKey;
+    private @Nullable HistoryEntrySearch historySearch;
+
+    /** Unless {@code orderingKey} is empty, only a task of that ordering key is found. */
+    TaskKeyOperation(Shard shard, ShardCall call, String queue, String taskKey, String orderingKey) {
         super(shard, call);
+        this.orderingKey = orderingKey;
         this.taskKey = taskKey;
         stepKey = request.getIsEnqueuedTaskKey() ? null : StepKey.parse(queue, taskKey);
     }
@@ -42,7 +48,10 @@ abstract class TaskKeyOperation extends RequestOperation {
                 partition.getQueueId(), stepKey == null ? taskKey : stepKey.originTaskKey()));
         if (isWaiting()) return;
         if (task.exists() && (stepKey == null || task.hasStep(stepKey))) {
-            runOnTask(partition, task);
+            boolean hasOrderingKey = requireOrderingKey(partition, task);
+            if (isWaiting()) return;
+            if (hasOrderingKey) runOnTask(partition, task);
+            else failAfterCommit(ErrorCode.TASK_NOT_FOUND, "taskKey=" + taskKey + " does not have orderingKey=" + orderingKey);
         } else {
             boolean isPartitioned = partition.getDescriptor().getGroup().getPartitionCount() > 1;
             failAfterCommit(
@@ -52,5 +61,20 @@ abstract class TaskKeyOperation extends RequestOperation {
                                     ? "; a task with an ordering key is found only with its orderingKey"
                                     : ""));
         }
+    }
+
+    /** Returns whether {@code task} has the request's ordering key. The result is valid only if the operation is not waiting. */
+    private boolean requireOrderingKey(QueuePartition partition, TaskRow task) {
+        if (orderingKey.isEmpty()) return true;
+        if (!task.isRetired()) return orderingKey.equals(task.record.getOrderingKey());
+        // Release 0.4.0 or an earlier one has finished the task, and only 0.4.0 has written a history entry.
+        if (task.record.retiredQueueId == 0) return true;
+        if (historySearch == null || historySearch.finishMillis != task.record.history.getLastTime()) {
+            long groupId = partition.getDescriptor().getGroup().getGroupId();
+            historySearch = new HistoryEntrySearch(
+                    this, shard.resources.rowKeys.digestKey(groupId, orderingKey.getBytes(UTF_8)), task);
+            historySearch.start();
+        }
+        return historySearch.isFound();
     }
 }

@@ -1,5 +1,7 @@
 package io.fenceq.core;
 
+import org.junit.jupiter.api.Test;
+import io.fenceq.protocol.v1.ErrorCode;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +31,27 @@ class StepFormTaskKeyTest {
         assertEquals(TaskState.BLOCKED, broker.getTask("q", taskKey).getState());
         broker.call("repair_task {queue: 'q' task_key: '" + taskKey + "' action: RETRY}");
         assertEquals(List.of(taskKey, "refund"), broker.drainTasks());
+    }
+
+    @Test
+    void acceptsSuchATaskAsAPredecessorButRefusesAStep() {
+        broker.createQueue("q", "");
+        broker.createQueue("captures", "");
+        enqueueWithoutValidation("fenceq:q/step-2/q/charge");
+        String enqueue = "enqueue_task {queue: '%s' ordering_key: 'account' task_key: '%s' payload: '' after {%s}}";
+        broker.call(enqueue.formatted("q", "refund", "task_key: 'fenceq:q/step-2/q/charge'"));
+
+        String step = "task_key: 'fenceq:captures/step-2/q/refund'";
+        String expected = "after.taskKey=fenceq:captures/step-2/q/refund names a next step; name its first step instead:"
+                + " queue=q, taskKey=refund";
+        assertEquals(
+                expected, broker.assertFails(ErrorCode.INVALID_ARGUMENT, enqueue.formatted("captures", "fee", step)));
+        assertEquals(
+                expected,
+                broker.assertFails(
+                        ErrorCode.INVALID_ARGUMENT, enqueue.formatted("q", "fee", step + " queue: 'captures'")));
+        // In another queue it is an ordinary task key.
+        broker.assertFails(ErrorCode.PREDECESSOR_MISSING, enqueue.formatted("q", "fee", step));
     }
 
     private void enqueueWithoutValidation(String taskKey) {

@@ -333,7 +333,7 @@ final class EnqueueOperation extends RequestOperation {
     private boolean checkTaskKeys() {
         for (Item item : items) {
             if (item.predecessor != null && formerCustody == null && !followsPredecessor(item, item.predecessor))
-                refuseKey(item, ErrorCode.PREDECESSOR_MISSING, item.predecessor.describeAbsence());
+                refuseKey(item, item.predecessor.describeAbsence());
         }
         for (Item item : items) {
             if (!item.isNewTaskKey() || formerCustody != null) continue;
@@ -419,8 +419,12 @@ final class EnqueueOperation extends RequestOperation {
     }
 
     private void refuseKey(Item cause, ErrorCode code, String detail) {
+        refuseKey(cause, Problems.create(code, detail));
+    }
+
+    private void refuseKey(Item cause, Problem refusal) {
         if (cause.refusal != null) return;
-        cause.refusal = Problems.create(code, detail);
+        cause.refusal = refusal;
         if (cause.keyRow == null) return;
         for (Item item : items) {
             if (cause.keyRow.equals(item.keyRow)) item.refusal = cause.refusal;

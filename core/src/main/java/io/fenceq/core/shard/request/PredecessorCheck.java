@@ -1,5 +1,9 @@
 package io.fenceq.core.shard.request;
 
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.Problems;
+import io.fenceq.core.common.StepKey;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowDigest;
@@ -72,12 +76,21 @@ final class PredecessorCheck {
                 && (predecessor.getCallId() == 0 || predecessor.getCallId() == callId);
     }
 
-    String describeAbsence() {
-        return "after.taskKey=" + predecessor.getTaskKey()
-                + (task.exists()
+    /** Returns the refusal of the successor. No enqueue can create a task with a step's task key, so no retry would find one. */
+    Problem describeAbsence() {
+        String field = "after.taskKey=" + predecessor.getTaskKey();
+        StepKey step = StepKey.parse(partition.getQueueName(), predecessor.getTaskKey());
+        if (step != null)
+            return Problems.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    field + " names a next step; name its first step instead: queue=" + step.originQueue()
+                            + ", taskKey=" + step.originTaskKey());
+        return Problems.create(
+                ErrorCode.PREDECESSOR_MISSING,
+                field + (task.exists()
                         ? " has another orderingKey, contentDigest or callId"
                         : " is not committed, or has expired,")
-                + " in queue=" + partition.getQueueName();
+                + " in queue=" + partition.getQueueName());
     }
 
     private RowKeys getRowKeys() {

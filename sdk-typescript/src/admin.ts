@@ -63,7 +63,7 @@ export class FenceqAdmin {
     return this.#client.call("listEvents", { group, cursor, waitMillis });
   }
 
-  /** Creates a rate limit or changes its rate. It holds for all queues together whose `rateLimit` names it. */
+  /** Creates a rate limit or changes its rate; 0 is no limit. It holds for all queues together whose `rateLimit` names it. */
   setRateLimit(rateLimit: string, maxDispatchPerSecond: number): Promise<RateLimit> {
     return this.#client.call("setRateLimit", { rateLimit, maxDispatchPerSecond });
   }

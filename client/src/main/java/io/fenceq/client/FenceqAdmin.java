@@ -111,7 +111,7 @@ public final class FenceqAdmin {
         return caller.apply(Request.newBuilder().setListEvents(listing)).getListEvents();
     }
 
-    /** Creates a rate limit or changes its rate. It holds for all queues together whose {@code rateLimit} names it. */
+    /** Creates a rate limit or changes its rate; 0 is no limit. It holds for all queues together whose {@code rateLimit} names it. */
     @CanIgnoreReturnValue
     public RateLimit setRateLimit(String rateLimit, double maxDispatchPerSecond) {
         var update =

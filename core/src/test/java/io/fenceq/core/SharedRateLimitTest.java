@@ -1,5 +1,6 @@
 package io.fenceq.core;
 
+import java.util.function.IntSupplier;
 import static io.fenceq.protocol.v1.ErrorCode.INVALID_ARGUMENT;
 import static io.fenceq.protocol.v1.ErrorCode.RATE_LIMIT_IN_USE;
 import static io.fenceq.protocol.v1.ErrorCode.RATE_LIMIT_NOT_FOUND;
@@ -43,6 +44,28 @@ class SharedRateLimitTest {
         broker.call(change);
         broker.call(deletion);
         assertEquals(5, getBankLimit().getMaxDispatchPerSecond());
+    }
+
+    @Test
+    void rateZeroRemovesTheRateAndKeepsMaxLeased() {
+        broker.call("set_rate_limit {rate_limit: 'bank' max_dispatch_per_second: 0.001 max_leased: 15}");
+        broker.createQueue("charges", "rate_limit: 'bank'");
+        for (int index = 0; index < 30; index++) broker.enqueueTasks("charges", "account" + index, "task" + index);
+        String poll = "lease_tasks {queues: 'charges' max_tasks: 1 wait_millis: 2000 lease_millis: 600000}";
+        IntSupplier leaseAll = () -> {
+            int leaseCount = 0;
+            while (broker.call(poll).getLeaseTasks().getTasksCount() > 0) leaseCount++;
+            return leaseCount;
+        };
+        assertEquals(1, leaseAll.getAsInt());
+
+        setRate("bank", 0);
+        assertEquals(0, getBankLimit().getMaxDispatchPerSecond());
+        assertEquals(14, leaseAll.getAsInt());
+
+        broker.call("set_rate_limit {rate_limit: 'bank' max_dispatch_per_second: 0.001 max_leased: 0}");
+        broker.advanceMillis(2_000);
+        assertEquals(0, leaseAll.getAsInt());
     }
 
     @Test

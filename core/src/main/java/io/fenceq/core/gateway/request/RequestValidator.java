@@ -357,8 +357,9 @@ public final class RequestValidator {
 
     private static void checkSharedLimit(SetRateLimitRequest update) {
         checkName("rateLimit", update.getRateLimit());
-        if (!update.hasMaxLeased() || update.getMaxDispatchPerSecond() != 0)
-            checkRate(update.getMaxDispatchPerSecond());
+        if (!update.hasMaxDispatchPerSecond() && !update.hasMaxLeased())
+            throw new InvalidRequestException("maxDispatchPerSecond or maxLeased is required");
+        if (update.getMaxDispatchPerSecond() != 0) checkRate(update.getMaxDispatchPerSecond());
         checkMaxLeased(update.getMaxLeased());
     }
 

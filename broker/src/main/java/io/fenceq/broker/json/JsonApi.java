@@ -1,5 +1,6 @@
 package io.fenceq.broker.json;
 
+import io.fenceq.broker.call.CallAgeHeader;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Message;
 import io.fenceq.broker.call.GatewayAccess;
@@ -24,8 +25,6 @@ import java.util.List;
 /** Serves the routes of {@link HttpRoute} and the broker's status. A body is JSON, whatever its content type. */
 public final class JsonApi {
     static final String STATUS_PATH = "/v1/status";
-    /** Carries {@code CallOrder.age_millis}. */
-    private static final String CALL_AGE_HEADER = "fenceq-call-age-millis";
 
     private final GatewayAccess gatewayAccess;
     private final Monitoring monitoring;
@@ -66,22 +65,8 @@ public final class JsonApi {
         reader.readBody(body);
         exchange.answerWhenComplete(
                 gatewayAccess.submitRequest(
-                        exchange, addCallOrder(exchange, operation.createRequest(argument.build()))),
+                        exchange, CallAgeHeader.addCallOrder(exchange, operation.createRequest(argument.build()))),
                 response -> exchange.sendResponse(renderResponse(operation, response)));
-    }
-
-    private static Request addCallOrder(Exchange exchange, Request request) {
-        String header =
-                request.hasEnqueueTask() || request.hasEnqueueTasks() ? exchange.findHeader(CALL_AGE_HEADER) : null;
-        if (header == null) return request;
-        Long ageMillis = Longs.tryParse(header);
-        if (ageMillis == null || ageMillis < 0) {
-            throw ApiException.createInvalidArgument(
-                    CALL_AGE_HEADER + " must be a number of at least 0, but is " + ApiException.quoteText(header));
-        }
-        return request.toBuilder()
-                .setCallOrder(CallOrder.newBuilder().setAgeMillis(ageMillis))
-                .build();
     }
 
     private static FullHttpResponse renderResponse(ApiOperation operation, Response response) {

@@ -1,5 +1,6 @@
 package io.fenceq.broker.json;
 
+import io.fenceq.broker.call.CallAgeHeader;
 import static io.fenceq.broker.json.OpenApiSchemas.createObject;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -87,6 +88,19 @@ public final class OpenApiDocument {
                     .put("in", isInPath ? "path" : "query")
                     .put("required", isInPath || OpenApiSchemas.isRequiredInput(field))
                     .set("schema", schemas.describeField(field, true));
+        }
+        if (CallAgeHeader.appliesTo(request.getNumber())) {
+            operation
+                    .withArrayProperty("parameters")
+                    .addObject()
+                    .put("name", CallAgeHeader.NAME)
+                    .put("in", "header")
+                    .put("required", false)
+                    .put("description", "The time since the first try of the oldest task. See docs/call-order.md.")
+                    .putObject("schema")
+                    .put("type", "integer")
+                    .put("format", "int64")
+                    .put("minimum", 0);
         }
         if (hasBody) {
             setContent(

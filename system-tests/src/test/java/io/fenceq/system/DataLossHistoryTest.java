@@ -1,5 +1,12 @@
 package io.fenceq.system;
 
+import io.fenceq.protocol.v1.UpdateGroupRequest;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.TaskState;
+import java.util.HashSet;
+import java.util.Set;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import static io.fenceq.system.CommandOutcome.runCommand;
 import static io.fenceq.system.ReplicaSetCluster.joinAddresses;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -163,6 +170,58 @@ class DataLossHistoryTest {
             assertTrue(client.getTask("q", "charge" + key, key).getTaskId()
                     < client.getTask("q", "refund" + key, key).getTaskId());
         }
+    }
+
+    /** Set 0 has the catalog and the ancestor. Set 1 keeps the tasks of the keys that have moved to its shards. */
+    @Test
+    void runsNoRevivedTaskAfterASuccessorInALaterPartition() throws Exception {
+        client.createQueue(CreateQueueRequest.newBuilder()
+                .setQueue("q")
+                .setOrderingGroup("q")
+                .build());
+        List<String> orderingKeys =
+                IntStream.range(0, 32).mapToObj(Integer::toString).toList();
+        for (String key : orderingKeys) assertTrue(tryEnqueue("charge", key, ""));
+        var unused = loseMajority(0, () -> {
+            assertEquals(orderingKeys.size(), drainTasks().size());
+            client.getAdmin()
+                    .updateGroup(UpdateGroupRequest.newBuilder()
+                            .setGroup("q")
+                            .setPartitionCount(7)
+                            .build());
+            for (String key : orderingKeys) assertTrue(tryEnqueue("refund", key, ""));
+        });
+
+        // The replay may start only once all shards serve again.
+        assertEquals(7, client.getQueue("q").getPartitionsCount());
+        client.resumeAllOrderingKeys();
+        for (String key : orderingKeys) assertTrue(tryEnqueue("refund", key, "") && tryEnqueue("fee", key, ""));
+        ListMultimap<String, String> taskKeysByKey = drainTasks();
+        Set<TaskState> chargeStates = new HashSet<>();
+        for (String key : orderingKeys) {
+            boolean hasMoved = client.getTask("q", "refund" + key, key).getPartition() % 2 == 1;
+            List<String> expected = List.of("charge" + key, "refund" + key, "fee" + key);
+            assertEquals(expected.subList(hasMoved ? 1 : 0, 3), taskKeysByKey.get(key));
+            chargeStates.add(client.getTask("q", "charge" + key, key).getState());
+        }
+        assertEquals(Set.of(TaskState.COMPLETED, TaskState.CANCELLED), chargeStates);
+    }
+
+    /** Completes all tasks, and returns their task keys by ordering key. */
+    private ListMultimap<String, String> drainTasks() {
+        ListMultimap<String, String> taskKeysByKey = ArrayListMultimap.create();
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("q").setMaxTasks(100).setWaitMillis(1_000);
+        while (client.getQueue("q").getPartitionsList().stream()
+                .anyMatch(partition -> partition.getAckWatermark() < partition.getReadWatermark())) {
+            for (LeasedTask task : client.callAsync(poll.build()).join().getLeaseTasks().getTasksList()) {
+                taskKeysByKey.put(task.getOrderingKey(), task.getTaskKey());
+                Request.Builder completion = Request.newBuilder();
+                completion.getCompleteTaskBuilder().setReceipt(task.getReceipt());
+                client.callAsync(completion.build()).join();
+            }
+        }
+        return taskKeysByKey;
     }
 
     private boolean tryEnqueue(String taskKeyPrefix, String orderingKey, String payload) {

@@ -135,6 +135,30 @@ class ReplicaSetsCommandTest {
         }
     }
 
+    @Test
+    void recoveryNamesAnotherSetThatAwaitsItsOwn() throws Exception {
+        String first = startSet(options -> options);
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+        writeRows(first, "kept");
+        for (String address : List.of(first, second)) {
+            Path copy = directory.resolve("copy");
+            restartNode(address, () -> {
+                CommandOutcome.runProcess(
+                        new ProcessBuilder("cp", "-a", getPath(address).toString(), copy.toString()));
+                MoreFiles.deleteRecursively(getPath(address), RecursiveDeleteOption.ALLOW_INSECURE);
+                return Files.move(copy, getPath(address));
+            });
+        }
+
+        assertFails(
+                "the replica set of " + second + " is waiting for `store recover` too",
+                recoverSet(first, "--other-sets=" + second));
+        recoverSet(second, "--other-sets=" + first).assertSuccess("has recovered");
+        recoverSet(first, "--other-sets=" + second).assertSuccess("has recovered");
+        assertRows(first, "kept");
+    }
+
     private static CommandOutcome changeSets(String address, String change) throws Exception {
         return CommandOutcome.runCommand("store", "replica-sets", "--address=" + address, change);
     }

@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
                 "Continue from what remains after a majority of the replicas have lost their data, or were moved or restored from copies, or after PostgreSQL may have lost writes.")
 final class StoreRecoverCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration OTHER_SET_TIMEOUT = Duration.ofSeconds(2);
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final String CONSEQUENCES = """
             The remaining logs may lack any write that only the lost or original disks had stored:
@@ -113,10 +114,30 @@ final class StoreRecoverCommand implements Callable<Integer> {
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ true, TIMEOUT);
         for (String address : addresses) admin.acceptDataLoss(address, TIMEOUT);
         System.out.println("The replicas are recovering. If this command is interrupted, run it again.");
+        checkOtherSets();
         shards.markShards();
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ false, TIMEOUT);
         System.out.println("The store has recovered. Start the brokers.");
         return 0;
+    }
+
+    /** Fails if another set cannot answer before its own recovery. A node that is down is left to the later steps. */
+    private void checkOtherSets() throws IOException, InterruptedException {
+        StoreAdmin admin = tls.createStoreAdmin();
+        for (String address : otherAddresses) {
+            boolean isWaiting;
+            try {
+                isWaiting = admin.getStatus(address, OTHER_SET_TIMEOUT).groups().stream()
+                                .anyMatch(group -> group.majorityLoss() != null)
+                        && !admin.isRecoveryLocked(address, OTHER_SET_TIMEOUT);
+            } catch (IOException e) {
+                System.out.println(address + ": " + e.getMessage());
+                continue;
+            }
+            if (isWaiting)
+                throw new IOException("the replica set of " + address
+                        + " is waiting for `store recover` too; recover it, and then run this command again");
+        }
     }
 
     private boolean hasLeaders(StoreAdmin admin) throws IOException, InterruptedException {

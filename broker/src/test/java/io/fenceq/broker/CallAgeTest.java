@@ -59,7 +59,9 @@ class CallAgeTest {
     @Test
     void grpcCallFromBeforeTheLossCreatesNoTask() throws Exception {
         broker.createQueue("grpc");
-        Status status = assertThrows(StatusRuntimeException.class, () -> createStub(AGE_BEFORE_LOSS).enqueueTask(TASK))
+        Status status = assertThrows(
+                        StatusRuntimeException.class,
+                        () -> createStub(AGE_BEFORE_LOSS).enqueueTask(TASK))
                 .getStatus();
         assertEquals(Status.Code.UNAVAILABLE, status.getCode());
         var batch = EnqueueTasksRequest.newBuilder().addTasks(TASK).build();
@@ -68,7 +70,9 @@ class CallAgeTest {
                 createStub(AGE_BEFORE_LOSS).enqueueTasks(batch).getResults(0).getProblem());
         assertEquals(
                 Status.Code.INVALID_ARGUMENT,
-                assertThrows(StatusRuntimeException.class, () -> createStub("-1").enqueueTask(TASK))
+                assertThrows(
+                                StatusRuntimeException.class,
+                                () -> createStub("-1").enqueueTask(TASK))
                         .getStatus()
                         .getCode());
         assertEquals(0, broker.countTasks("grpc"));
@@ -83,7 +87,8 @@ class CallAgeTest {
                 .POST(HttpRequest.BodyPublishers.ofString(
                         "{\"taskKey\": \"refund\", \"orderingKey\": \"account\", \"payload\": \"\"}")));
         assertEquals(503, response.statusCode());
-        assertFalse(TestBroker.JSON.readTree(response.body()).required("retryable").booleanValue());
+        assertFalse(
+                TestBroker.JSON.readTree(response.body()).required("retryable").booleanValue());
         assertEquals(0, broker.countTasks("http"));
     }
 
@@ -93,7 +98,10 @@ class CallAgeTest {
         assertEquals(
                 List.of("enqueueTask", "enqueueTasks"),
                 document.findParents("operationId").stream()
-                        .filter(operation -> operation.path("parameters").findValuesAsText("name").contains(HEADER))
+                        .filter(operation -> operation
+                                .path("parameters")
+                                .findValuesAsText("name")
+                                .contains(HEADER))
                         .map(operation -> operation.required("operationId").asText())
                         .sorted()
                         .toList());

@@ -1,6 +1,5 @@
 package io.fenceq.core;
 
-import java.util.function.IntSupplier;
 import static io.fenceq.protocol.v1.ErrorCode.INVALID_ARGUMENT;
 import static io.fenceq.protocol.v1.ErrorCode.RATE_LIMIT_IN_USE;
 import static io.fenceq.protocol.v1.ErrorCode.RATE_LIMIT_NOT_FOUND;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.fenceq.protocol.v1.RateLimit;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
 class SharedRateLimitTest {

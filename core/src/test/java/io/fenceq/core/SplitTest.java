@@ -1,7 +1,5 @@
 package io.fenceq.core;
 
-import io.fenceq.core.proto.QueueDescriptor;
-import io.fenceq.core.proto.KeyRecord;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,6 +11,8 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.monitoring.HotPartition;
 import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.KeyRecord;
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;

@@ -1,7 +1,5 @@
 package io.fenceq.core;
 
-import org.junit.jupiter.api.Test;
-import io.fenceq.protocol.v1.ErrorCode;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.protobuf.ByteString;
@@ -9,9 +7,11 @@ import io.fenceq.core.proto.LookUpQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,8 +42,9 @@ class StepFormTaskKeyTest {
         broker.call(enqueue.formatted("q", "refund", "task_key: 'fenceq:q/step-2/q/charge'"));
 
         String step = "task_key: 'fenceq:captures/step-2/q/refund'";
-        String expected = "after.taskKey=fenceq:captures/step-2/q/refund names a next step; name its first step instead:"
-                + " queue=q, taskKey=refund";
+        String expected =
+                "after.taskKey=fenceq:captures/step-2/q/refund names a next step; name its first step instead:"
+                        + " queue=q, taskKey=refund";
         assertEquals(
                 expected, broker.assertFails(ErrorCode.INVALID_ARGUMENT, enqueue.formatted("captures", "fee", step)));
         assertEquals(

@@ -1,9 +1,5 @@
 package io.fenceq.core;
 
-import io.fenceq.core.format.TaskRecords;
-import io.fenceq.core.format.RowKeys;
-import io.fenceq.protocol.v1.TaskStatus;
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,11 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.TaskRecords;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,7 +182,8 @@ class TaskResultTest {
     }
 
     private TaskStatus getTask(String taskKey, String orderingKey) {
-        return broker.call("get_task {" + formatKeys(taskKey, orderingKey) + "}").getGetTask();
+        return broker.call("get_task {" + formatKeys(taskKey, orderingKey) + "}")
+                .getGetTask();
     }
 
     private static String formatKeys(String taskKey, String orderingKey) {

@@ -1,12 +1,5 @@
 package io.fenceq.system;
 
-import io.fenceq.protocol.v1.UpdateGroupRequest;
-import io.fenceq.protocol.v1.LeasedTask;
-import io.fenceq.protocol.v1.TaskState;
-import java.util.HashSet;
-import java.util.Set;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import static io.fenceq.system.CommandOutcome.runCommand;
 import static io.fenceq.system.ReplicaSetCluster.joinAddresses;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -14,21 +7,28 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.UpdateGroupRequest;
 import io.fenceq.system.ReplicaSetCluster.Replica;
 import io.fenceq.verification.dataloss.DataLoss;
 import io.fenceq.verification.dataloss.DataLossRun;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
@@ -214,7 +214,8 @@ class DataLossHistoryTest {
         poll.getLeaseTasksBuilder().addQueues("q").setMaxTasks(100).setWaitMillis(1_000);
         while (client.getQueue("q").getPartitionsList().stream()
                 .anyMatch(partition -> partition.getAckWatermark() < partition.getReadWatermark())) {
-            for (LeasedTask task : client.callAsync(poll.build()).join().getLeaseTasks().getTasksList()) {
+            for (LeasedTask task :
+                    client.callAsync(poll.build()).join().getLeaseTasks().getTasksList()) {
                 taskKeysByKey.put(task.getOrderingKey(), task.getTaskKey());
                 Request.Builder completion = Request.newBuilder();
                 completion.getCompleteTaskBuilder().setReceipt(task.getReceipt());

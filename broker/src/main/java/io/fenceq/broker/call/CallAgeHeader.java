@@ -1,8 +1,8 @@
 package io.fenceq.broker.call;
 
 import com.google.common.primitives.Longs;
-import io.fenceq.broker.problem.ApiException;
 import io.fenceq.broker.http.Exchange;
+import io.fenceq.broker.problem.ApiException;
 import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.Request;
 

@@ -1,9 +1,9 @@
 package io.fenceq.broker.grpc;
 
-import io.fenceq.broker.call.CallAgeHeader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
+import io.fenceq.broker.call.CallAgeHeader;
 import io.fenceq.broker.call.GatewayAccess;
 import io.fenceq.broker.codec.ApiOperation;
 import io.fenceq.broker.codec.UnknownFields;
@@ -64,7 +64,8 @@ public final class GrpcApi {
     private static void serveCall(
             GatewayAccess gatewayAccess, ApiOperation operation, Message prototype, Http2Exchange exchange) {
         exchange.readBody(ClientLimits.GRPC_PREFIX_BYTES + ClientLimits.MAX_MESSAGE_BYTES, body -> {
-            Request request = CallAgeHeader.addCallOrder(exchange, operation.createRequest(parseArgument(exchange, prototype, body)));
+            Request request = CallAgeHeader.addCallOrder(
+                    exchange, operation.createRequest(parseArgument(exchange, prototype, body)));
             Problem problem = UnknownFields.findInRequest(request);
             if (problem != null) throw new ApiException(problem);
             exchange.answerWhenComplete(gatewayAccess.submitRequest(exchange, request), response -> {

@@ -1,8 +1,7 @@
 package io.fenceq.broker.json;
 
-import io.fenceq.broker.call.CallAgeHeader;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.Message;
+import io.fenceq.broker.call.CallAgeHeader;
 import io.fenceq.broker.call.GatewayAccess;
 import io.fenceq.broker.codec.ApiOperation;
 import io.fenceq.broker.codec.JsonReader;
@@ -13,9 +12,6 @@ import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.HttpProblems;
 import io.fenceq.broker.http.HttpResponses;
 import io.fenceq.broker.monitoring.Monitoring;
-import io.fenceq.broker.problem.ApiException;
-import io.fenceq.protocol.v1.CallOrder;
-import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;

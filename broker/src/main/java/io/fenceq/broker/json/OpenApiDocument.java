@@ -1,12 +1,12 @@
 package io.fenceq.broker.json;
 
-import io.fenceq.broker.call.CallAgeHeader;
 import static io.fenceq.broker.json.OpenApiSchemas.createObject;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.fenceq.broker.call.CallAgeHeader;
 import io.fenceq.broker.http.HttpResponses;
 import io.fenceq.broker.http.ProblemDocument;
 import io.fenceq.core.BrokerStatus;

@@ -69,7 +69,8 @@ public final class RateLimitCommand {
         @Option(
                 names = "--max-dispatch-per-second",
                 paramLabel = "RATE",
-                description = "Limits the hand-outs of all its queues together; 0 is no limit. Required without --max-leased.")
+                description =
+                        "Limits the hand-outs of all its queues together; 0 is no limit. Required without --max-leased.")
         @Nullable
         Double maxDispatchPerSecond;
 

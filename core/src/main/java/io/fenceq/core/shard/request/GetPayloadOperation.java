@@ -21,7 +21,7 @@ final class GetPayloadOperation extends TaskKeyOperation {
                 call,
                 call.request.getRequest().getGetTaskPayload().getQueue(),
                 call.request.getRequest().getGetTaskPayload().getTaskKey(),
- call.request.getRequest().getGetTaskPayload().getOrderingKey());
+                call.request.getRequest().getGetTaskPayload().getOrderingKey());
     }
 
     @Override

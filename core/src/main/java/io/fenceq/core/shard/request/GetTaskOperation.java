@@ -21,7 +21,7 @@ final class GetTaskOperation extends TaskKeyOperation {
                 call,
                 call.request.getRequest().getGetTask().getQueue(),
                 call.request.getRequest().getGetTask().getTaskKey(),
- getComparedOrderingKey(call.request.getRequest().getGetTask()));
+                getComparedOrderingKey(call.request.getRequest().getGetTask()));
     }
 
     /** A content digest covers the ordering key, and a partition replaces it. */

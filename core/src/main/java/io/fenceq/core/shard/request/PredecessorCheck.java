@@ -1,10 +1,7 @@
 package io.fenceq.core.shard.request;
 
-import io.fenceq.protocol.v1.ErrorCode;
-import io.fenceq.protocol.v1.Problem;
-import io.fenceq.protocol.Problems;
-import io.fenceq.core.common.StepKey;
 import io.fenceq.core.call.NewTask;
+import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -12,7 +9,10 @@ import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.DeduplicationRow;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Predecessor;
+import io.fenceq.protocol.v1.Problem;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,10 +87,11 @@ final class PredecessorCheck {
                             + ", taskKey=" + step.originTaskKey());
         return Problems.create(
                 ErrorCode.PREDECESSOR_MISSING,
-                field + (task.exists()
-                        ? " has another orderingKey, contentDigest or callId"
-                        : " is not committed, or has expired,")
-                + " in queue=" + partition.getQueueName());
+                field
+                        + (task.exists()
+                                ? " has another orderingKey, contentDigest or callId"
+                                : " is not committed, or has expired,")
+                        + " in queue=" + partition.getQueueName());
     }
 
     private RowKeys getRowKeys() {

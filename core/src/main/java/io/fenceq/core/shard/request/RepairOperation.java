@@ -42,7 +42,7 @@ final class RepairOperation extends TaskKeyOperation {
                 call,
                 call.request.getRequest().getRepairTask().getQueue(),
                 call.request.getRequest().getRepairTask().getTaskKey(),
- call.request.getRequest().getRepairTask().getOrderingKey());
+                call.request.getRequest().getRepairTask().getOrderingKey());
         repair = request.getRequest().getRepairTask();
     }
 

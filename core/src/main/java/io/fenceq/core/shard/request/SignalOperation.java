@@ -23,7 +23,7 @@ final class SignalOperation extends TaskKeyOperation {
                 call,
                 call.request.getRequest().getSendSignal().getQueue(),
                 call.request.getRequest().getSendSignal().getTaskKey(),
- call.request.getRequest().getSendSignal().getOrderingKey());
+                call.request.getRequest().getSendSignal().getOrderingKey());
         signal = request.getRequest().getSendSignal();
     }
 

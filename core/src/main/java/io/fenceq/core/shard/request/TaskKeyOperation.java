@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.shard.RequestOperation;
@@ -51,7 +52,9 @@ abstract class TaskKeyOperation extends RequestOperation {
             boolean hasOrderingKey = requireOrderingKey(partition, task);
             if (isWaiting()) return;
             if (hasOrderingKey) runOnTask(partition, task);
-            else failAfterCommit(ErrorCode.TASK_NOT_FOUND, "taskKey=" + taskKey + " does not have orderingKey=" + orderingKey);
+            else
+                failAfterCommit(
+                        ErrorCode.TASK_NOT_FOUND, "taskKey=" + taskKey + " does not have orderingKey=" + orderingKey);
         } else {
             boolean isPartitioned = partition.getDescriptor().getGroup().getPartitionCount() > 1;
             failAfterCommit(

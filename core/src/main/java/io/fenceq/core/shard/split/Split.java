@@ -1,14 +1,12 @@
 package io.fenceq.core.shard.split;
 
-import io.fenceq.core.format.RowDigest;
-import java.util.HashSet;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.GroupSplits;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.KeySummary;
@@ -22,7 +20,9 @@ import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

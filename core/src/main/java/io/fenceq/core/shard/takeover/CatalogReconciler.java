@@ -1,6 +1,5 @@
 package io.fenceq.core.shard.takeover;
 
-import io.fenceq.core.shard.ReconciliationSteps;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -17,6 +16,7 @@ import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.RateLimitRecord;
 import io.fenceq.core.ratelimit.TokenBucket;
+import io.fenceq.core.shard.ReconciliationSteps;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.lifecycle.ReplayRecords;
 import io.fenceq.core.shard.operation.Operation;

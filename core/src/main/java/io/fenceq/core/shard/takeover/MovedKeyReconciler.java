@@ -1,12 +1,12 @@
 package io.fenceq.core.shard.takeover;
 
-import io.fenceq.core.shard.LaterPartitionProbe;
-import io.fenceq.core.shard.ReconciliationSteps;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.format.BigEndian;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.shard.LaterPartitionProbe;
+import io.fenceq.core.shard.ReconciliationSteps;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.operation.Operation;

@@ -1,6 +1,5 @@
 package io.fenceq.core.shard.takeover;
 
-import io.fenceq.core.shard.ReconciliationSteps;
 import static io.fenceq.core.common.Context.CATALOG_SHARD;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
@@ -14,6 +13,7 @@ import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.SyncPartition;
+import io.fenceq.core.shard.ReconciliationSteps;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.operation.Operation;

@@ -73,5 +73,31 @@ The differences are within the noise. A key now gets its map of tasks only with 
 A first version remembered the committed tasks of failed calls without their digests. A shared scenario then got `OUTCOME_UNKNOWN` instead of `TASK_KEY_CONFLICT`
 for another payload.
 
-One case stays open. A key's first task is named by its digest, so an old copy of it counts. If that copy expires between its successor's commit and its own, the task is created
+## What the check cannot replace
+
+A review expected the check to delete about 900 lines: both kinds of lookup, the memory of committed tasks, `OrderingGroups` and `CallOrder`. To find out, `ProducerOrderPropertyTest`
+got a check for each documented behavior of a suspension, and each part was then removed from the Java SDK by itself. Every removal broke one. The counts are of seeds 0 to 2,999.
+
+| Removal | What breaks | First seed | Failing seeds |
+|---|---|---|---|
+| A call behind failed tasks is sent with the last of them in `after` | Order. That task is committed and an earlier failed one is not, so the call overtakes it. | 1 | 276 |
+| No lookup of failed tasks | A key stays suspended although another client has committed them. | 0 | 1,457 |
+| No lookup of a call's own task | Repeating all failed calls in their original order fails. The repeat of a committed task is behind a later failure, and `after` is checked before the task key. | 1 | 1,219 |
+| No memory of committed tasks; every suspended call looks its task up | A task that this client committed with an unknown outcome is later reported as not applied. The simulation checks that too. | 15 | 23 |
+| No groups: all queues share one | A failure suspends the key in another group, and `after` cannot name a task there. | 17 | 596 |
+| No groups: each queue has its own | Order across the queues of a group | 0 | 1,727 |
+| No call ID | Order, behind an old duplicate | 4 | 36 |
+
+`CallOrder` was not tried, because the model has no restore. Its replacement would name the last confirmed task, and the owner cannot tell a lost task from an expired one.
+
+The cause is the same in the first four rows. The check proves a chain of requests that are in flight together, in which each link has passed its own check. A failed task has no request, and whoever commits it
+may ignore its predecessors. Two designs would move more to the owner, and were not built. An `after` with all failed tasks takes up to 10,000 row lookups per enqueue, and makes the outcome of every suspended call unknown during an outage.
+A call that names itself in `after` would replace its own lookup, but with the same states in the client, and with the payload on the wire.
+
+The new checks found one fault in both SDKs, at seed 21 in Java. If a repeated batch had a confirmed task after a failed one, and another task had failed later, the lookup of that later task could end first and
+suspend the confirmed one, which failed the batch. All tasks of a repeated batch now count as possible duplicates. After that, 30,000 seeds pass each of the three checks.
+
+## An open case
+
+A key's first task is named by its digest, so an old copy of it counts. If that copy expires between its successor's commit and its own, the task is created
 again, behind the successor. That takes a repeat at the very end of the retention, which the guarantees already exclude.

@@ -62,6 +62,13 @@ export class KeySequencer {
     }
   }
 
+  /** A batch that repeats a failed task may also contain confirmed ones, which no later failure must suspend. */
+  addAtomicBatch(batch: PendingEnqueue[], refusal?: Problem): void {
+    for (const call of batch) this.addCall(call, refusal);
+    if (refusal || !batch.some(({ position }) => position.hasFailedCall || position.mayBeDuplicate)) return;
+    for (const { position } of batch) position.mayBeDuplicate = true;
+  }
+
   private sendUnordered(call: PendingEnqueue, refusal?: Problem): void {
     const callback: CallCallback = (response, mayBeApplied) => {
       if (response.problem) call.fail(createCallError(response.problem, mayBeApplied));

@@ -80,11 +80,11 @@ export class KeySuspensions {
 
   /**
    * Fails an atomic `batch` that cannot be sent at `firstPosition`, unless lookups show that the tasks which are out of
-   * order are duplicates.
+   * order, or the failed ones between them, are committed.
    */
   resolveUnsendableBatch(batch: PendingEnqueue[], firstPosition: TaskPosition): void {
     const hasFailedPart = batch.some((call) => call.state !== "WAITING");
-    if (!hasFailedPart && batch.map((call) => this.awaitOwnLookup(call)).includes(true)) return;
+    if (!hasFailedPart && this.awaitBatchLookups(batch, firstPosition.order)) return;
     for (const call of batch) {
       if (!hasFailedPart) this.table.rejectCall(call, firstPosition);
       else if (call.state === "WAITING") this.table.failCall(call, UNRESOLVED_PREDECESSOR);
@@ -123,10 +123,15 @@ export class KeySuspensions {
   /** Starts the next lookup that can spare `call` its rejection, and returns whether one is pending. */
   private awaitLookups(call: PendingEnqueue, failure: TaskPosition): boolean {
     if (failure.requiresResume) return false;
-    if (call.position.isResolved && this.awaitOwnLookup(call)) return true;
+    if (call.position.mayBeDuplicate && this.awaitOwnLookup(call)) return true;
     if (failure.checkedCallIndex >= call.callIndex || failure.contentDigest === undefined) return false;
     if (!failure.isLookupPending) this.lookUpFailedTask(failure, call.deadlineMillis);
     return true;
+  }
+
+  private awaitBatchLookups(batch: PendingEnqueue[], order: KeyOrder): boolean {
+    const isOwnLookupPending = batch.map((call) => this.awaitOwnLookup(call)).includes(true);
+    return isOwnLookupPending || order.listPositions().some((position) => position.isLookupPending);
   }
 
   private lookUpFailedTask(failure: TaskPosition, deadlineMillis: number): void {

@@ -43,8 +43,8 @@ export class PositionTable {
     if (!position) {
       position = new TaskPosition(identity, order, call);
       const resolvedDigest = this.digestsByResolvedTask.get(identity);
-      position.isResolved = resolvedDigest !== undefined && resolvedDigest === digestContent(call.task);
-      position.mayBeApplied = position.isResolved;
+      position.mayBeDuplicate = resolvedDigest !== undefined && resolvedDigest === digestContent(call.task);
+      position.mayBeApplied = position.mayBeDuplicate;
       order.insertPosition(position);
       this.positionsByTask.set(identity, position);
     } else if (position.isFailed()) {

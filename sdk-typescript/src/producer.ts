@@ -67,9 +67,7 @@ export class Producer {
     const list = convertArguments((): unknown[] => (isIterable(requests) ? [...requests] : [requests]));
     if (listRefusal && list.length === 0) throw new FenceqError(listRefusal);
     const results = (list as TaskRequest[]).map(addTask);
-    for (const { enqueues, refusal } of batchesByKey.values()) {
-      for (const enqueue of [...enqueues]) this.sequencer.addCall(enqueue, refusal);
-    }
+    for (const { enqueues, refusal } of batchesByKey.values()) this.sequencer.addAtomicBatch(enqueues, refusal);
     return results;
   }
 

@@ -73,8 +73,8 @@ export class TaskPosition {
   mayBeApplied = false;
   /** Its result must be known before any later task is sent. */
   mustBeSentAlone = false;
-  /** The task was committed after an earlier call had failed, so this is probably that call's repeat. */
-  isResolved = false;
+  /** A call for the task repeats a failed call or batch, although the task may be committed. */
+  mayBeDuplicate = false;
   hasFailedCall = false;
   /** Whether a call has failed for another reason than an earlier task's failure. */
   hasOwnFailure = false;

@@ -27,6 +27,8 @@ class RandomHistory {
   pipelinedCommitCount = 0;
   /** The model: the tasks that hold a position, in its order. */
   positions = new Set();
+  /** The calls of each invocation of the producer, except those that a resume has given up. */
+  repeatableBatches = [];
   drawCount = 0;
   taskCount = 0;
 
@@ -41,14 +43,18 @@ class RandomHistory {
     this.producer = new Producer(settings, this.brokers.openLink);
   }
 
-  async runSteps() {
+  async runSteps(runFinalCheck) {
     this.enqueueTask(this.createTask(this.queues[0]));
     for (let step = 0; step < 80; step++) {
       await this.runRandomStep();
       if (this.drawInteger(3) > 0) await this.receiveRequests();
     }
     // An invalid call must be repeated even if its task is committed, which the model does not track.
-    if (!this.hasInvalidCalls) await this.checkReplayEndsSuspension();
+    if (!this.hasInvalidCalls) {
+      await this.receiveRequests(DRAIN_MILLIS);
+      await this.answerAllRequests();
+      await runFinalCheck(this);
+    }
     let isTerminated = false;
     void this.producer.shutdown().then(() => (isTerminated = true));
     await this.receiveRequests(DRAIN_MILLIS);
@@ -75,15 +81,41 @@ class RandomHistory {
   }
 
   async checkReplayEndsSuspension() {
-    await this.receiveRequests(DRAIN_MILLIS);
-    await this.answerAllRequests();
     const tasks = [...this.positions, ...this.queues.map((queue) => this.createTask(queue))];
     for (const [index, task] of tasks.entries()) {
       this.enqueueTask(task);
       if ((index + 1) % this.maxPendingCalls === 0) await this.answerAllRequests();
     }
+    await this.checkLastCallsSucceed(tasks.length);
+  }
+
+  /** Some of those calls are of committed tasks, and a repeated batch includes its confirmed tasks. */
+  async checkRepeatOfFailedCalls() {
+    for (const batch of [...this.repeatableBatches]) {
+      const failedCalls = batch.filter((call) => call.outcome !== "OK");
+      if (failedCalls.length > 0 && batch.length > 1 && batch.length <= this.maxPendingCalls) {
+        this.enqueueTasks(batch.map((call) => call.task));
+        await this.checkLastCallsSucceed(batch.length);
+        continue;
+      }
+      for (const { task } of failedCalls) {
+        this.enqueueTask(task);
+        await this.checkLastCallsSucceed(1);
+      }
+    }
+  }
+
+  /** The other group stays suspended meanwhile. */
+  async checkCommitsOfAnotherClient() {
+    const queue = this.drawElement(this.queues);
+    this.commitTasks(this.listPositions(queue, Infinity));
+    this.enqueueTask(this.createTask(queue));
+    await this.checkLastCallsSucceed(1);
+  }
+
+  async checkLastCallsSucceed(callCount) {
     await this.answerAllRequests();
-    for (const call of this.calls.slice(-tasks.length)) assert.equal(call.outcome, "OK");
+    for (const call of this.calls.slice(-callCount)) assert.equal(call.outcome, "OK");
   }
 
   createTask(queue) {
@@ -92,7 +124,7 @@ class RandomHistory {
 
   enqueueTask(task, payload = "") {
     const request = { taskKey: task.split("/")[1], orderingKey: "k", payload };
-    this.recordCall(task, this.producer.enqueueTask(getQueue(task), request));
+    this.repeatableBatches.push([this.recordCall(task, this.producer.enqueueTask(getQueue(task), request))]);
   }
 
   enqueueAtomicBatch(queue) {
@@ -100,8 +132,13 @@ class RandomHistory {
       const { task } = this.drawElement(this.calls);
       return getQueue(task) === queue && this.drawInteger(2) === 0 ? task : this.createTask(queue);
     });
+    this.enqueueTasks(tasks);
+  }
+
+  enqueueTasks(tasks) {
     const requests = tasks.map((task) => ({ taskKey: task.split("/")[1], orderingKey: "k", payload: "" }));
-    this.producer.enqueueTasks(queue, requests).forEach((result, index) => this.recordCall(tasks[index], result));
+    const results = this.producer.enqueueTasks(getQueue(tasks[0]), requests);
+    this.repeatableBatches.push(results.map((result, index) => this.recordCall(tasks[index], result)));
   }
 
   recordCall(task, result) {
@@ -112,6 +149,7 @@ class RandomHistory {
       () => (call.outcome = "OK"),
       (error) => (call.outcome = error.code),
     );
+    return call;
   }
 
   async resumeKey(queue) {
@@ -120,10 +158,10 @@ class RandomHistory {
     if (resumesAll) this.producer.sequencer.suspensions.resumeAllKeys();
     else for (const resumedQueue of resumedQueues) this.producer.sequencer.suspensions.resumeKey(resumedQueue, "k");
     await Promise.resolve();
-    for (const task of this.positions) {
-      const isPending = this.calls.some((call) => call.task === task && !call.outcome);
-      if (resumedQueues.includes(getQueue(task)) && !isPending) this.positions.delete(task);
-    }
+    const isGivenUp = (task) =>
+      resumedQueues.includes(getQueue(task)) && !this.calls.some((call) => call.task === task && !call.outcome);
+    for (const task of [...this.positions].filter(isGivenUp)) this.positions.delete(task);
+    this.repeatableBatches = this.repeatableBatches.map((batch) => batch.filter((call) => !isGivenUp(call.task)));
   }
 
   /** Any request without a predecessor may commit, so its uncommitted tasks must be the first of their group. */
@@ -228,16 +266,30 @@ class RandomHistory {
   }
 }
 
-test("tasks are sent in the order of their first calls", async (context) => {
+/** Returns the number of pipelined commits. */
+async function runHistories(context, seedCount, runFinalCheck) {
   const clock = createManualClock(context);
   context.mock.method(Math, "random", () => 0.5);
   let pipelinedCommitCount = 0;
-  for (let seed = 0; seed < 500; seed++) {
+  for (let seed = 0; seed < seedCount; seed++) {
     const history = new RandomHistory(clock, seed);
-    await history.runSteps().catch((cause) => {
+    await history.runSteps(runFinalCheck).catch((cause) => {
       throw new Error(`seed=${seed}: ${cause.message}`, { cause });
     });
     pipelinedCommitCount += history.pipelinedCommitCount;
   }
+  return pipelinedCommitCount;
+}
+
+test("tasks are sent in the order of their first calls", async (context) => {
+  const pipelinedCommitCount = await runHistories(context, 500, (history) => history.checkReplayEndsSuspension());
   assert.ok(pipelinedCommitCount > 50, `pipelinedCommitCount=${pipelinedCommitCount}`);
+});
+
+test("all failed calls succeed when they are repeated in their original order", async (context) => {
+  await runHistories(context, 500, (history) => history.checkRepeatOfFailedCalls());
+});
+
+test("a group resumes once another client has committed its failed tasks", async (context) => {
+  await runHistories(context, 100, (history) => history.checkCommitsOfAnotherClient());
 });

@@ -102,6 +102,12 @@ test("headers can be a Map, as in a received task", async (context) => {
 test("the repeat of a task that a lookup has found is confirmed, although a later task has failed", async (context) => {
   const { producer, takeRequest, respond } = createScriptedProducer(context);
   const refusal = { problem: createProblem("PERMISSION_DENIED", "") };
+  const takeLookup = async (expectedTaskKey) => {
+    const request = await takeRequest();
+    assert.equal(request.getTask?.taskKey, expectedTaskKey);
+    assert.notEqual(request.getTask.contentDigest, undefined);
+    return request;
+  };
   for (const [taskKey, results] of Object.entries({ charge: [refusal], refund: [{ getTask: {} }, refusal] })) {
     const failure = assert.rejects(producer.enqueueTask("q", createTask(taskKey)), { code: "PERMISSION_DENIED" });
     for (const result of results) respond(await takeRequest(), result);
@@ -109,10 +115,10 @@ test("the repeat of a task that a lookup has found is confirmed, although a late
   }
   const repeat = producer.enqueueTask("q", createTask("charge"));
   assert.equal(await Promise.race([repeat, waitForIteration("pending")]), "pending");
-  for (let index = 0; index < 2; index++) respond(await takeRequest(), refusal);
+  for (const taskKey of ["charge", "refund"]) respond(await takeLookup(taskKey), refusal);
   await assert.rejects(repeat, { isOutcomeUnknown: true });
   const secondRepeat = producer.enqueueTask("q", createTask("charge"));
-  respond(await takeRequest(), { getTask: { taskId: "9" } });
+  respond(await takeLookup("charge"), { getTask: { taskId: "9" } });
   assert.equal((await secondRepeat).taskId, "9");
 });
 

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { resolveClientOptions, resolveWorkerOptions } from "../dist/options.js";
 import { Producer } from "../dist/producer.js";
 import { createProblem, ServerFrame } from "../dist/protocol.js";
+import { digestContent } from "../dist/task-request.js";
 import { WorkerSession } from "../dist/worker-session.js";
 import { createManualClock, ScriptedBrokers } from "./scripted-brokers.js";
 
@@ -30,17 +31,30 @@ function createBatchProducer(context) {
   return { brokers, enqueueBatch };
 }
 
-/** Answers lookups of tasks until none is left, and returns the other requests. */
-async function answerLookups(brokers, committedTaskKeys) {
-  const otherRequests = [];
-  for (let stream = await brokers.advanceTime(); stream.requests.length > 0; await brokers.advanceTime()) {
-    for (const request of stream.requests.splice(0)) {
-      if (!request.getTask) otherRequests.push(request);
-      else if (committedTaskKeys.includes(request.getTask.taskKey)) stream.respond(request, { getTask: {} });
-      else stream.respond(request, { problem: createProblem("TASK_NOT_FOUND", "scripted") });
-    }
+/** Checks that the only requests are lookups of `expectedTaskKeys`, and answers that only `committedTaskKeys` exist. */
+async function answerLookups(brokers, expectedTaskKeys, committedTaskKeys = []) {
+  const stream = await brokers.advanceTime();
+  const requests = stream.requests.splice(0);
+  const contentDigest = digestContent({ orderingKey: "7", payload: Buffer.alloc(0) });
+  assert.deepEqual(
+    requests.map((request) => request.getTask),
+    expectedTaskKeys.map((taskKey) => ({ queue: "q", taskKey, orderingKey: "7", contentDigest })),
+  );
+  for (const request of requests) {
+    const isCommitted = committedTaskKeys.includes(request.getTask.taskKey);
+    stream.respond(request, isCommitted ? { getTask: {} } : { problem: createProblem("TASK_NOT_FOUND", "scripted") });
   }
-  return otherRequests;
+}
+
+/** Checks that the only requests are single enqueues of `expectedTaskKeys`, and confirms them. */
+async function acceptEnqueues(brokers, expectedTaskKeys) {
+  const stream = await brokers.advanceTime();
+  const requests = stream.requests.splice(0);
+  assert.deepEqual(
+    requests.map((request) => request.enqueueTask?.taskKey),
+    expectedTaskKeys,
+  );
+  for (const request of requests) stream.respond(request, { enqueueTask: {} });
 }
 
 async function startWorker(context) {
@@ -250,14 +264,10 @@ for (const isCommitted of [true, false]) {
     void enqueueBatch("fee");
     const stream = await brokers.advanceTime(1_000);
 
-    const results = enqueueBatch("charge", "fee");
     stream.requests.length = 0;
-    const requests = await answerLookups(brokers, isCommitted ? ["charge"] : []);
-    assert.deepEqual(
-      requests.map((request) => request.enqueueTask.taskKey),
-      isCommitted ? ["fee"] : [],
-    );
-    for (const request of requests) stream.respond(request, { enqueueTask: {} });
+    const results = enqueueBatch("charge", "fee");
+    await answerLookups(brokers, ["charge", "fee"], isCommitted ? ["charge"] : []);
+    await acceptEnqueues(brokers, isCommitted ? ["fee"] : []);
     for (const { reason } of await results)
       assert.equal(reason?.name, isCommitted ? undefined : "OrderingKeySuspendedError");
   });
@@ -286,23 +296,25 @@ test("failed batches that share a task can be repeated in their original order",
   const stream = await brokers.advanceTime(1_000);
   await Promise.all(failures);
 
-  void enqueueBatch("charge");
-  await brokers.advanceTime();
-  stream.respond(stream.requests.at(-1), { enqueueTask: {} });
-  await brokers.advanceTime();
   stream.requests.length = 0;
+  void enqueueBatch("charge");
+  await acceptEnqueues(brokers, ["charge"]);
   const results = enqueueBatch("charge", "refund");
-  const [request] = await answerLookups(brokers, ["charge"]);
-  assert.equal(request.enqueueTask.taskKey, "refund");
-  stream.respond(request, { enqueueTask: {} });
-  for (const { status } of await results) assert.equal(status, "fulfilled");
+  await answerLookups(brokers, ["charge", "refund"], ["charge"]);
+  await acceptEnqueues(brokers, ["refund"]);
+  assert.deepEqual(
+    (await results).map(({ value }) => value.duplicate),
+    [true, false],
+  );
 
   // A reuse of the expired task key is a new call, which does not pass a later failure.
   void enqueueBatch("fee");
   await brokers.advanceTime(1_000);
   stream.requests.length = 0;
   const reuse = enqueueBatch("charge");
-  assert.deepEqual(await answerLookups(brokers, []), []);
+  await answerLookups(brokers, ["charge"]);
+  await answerLookups(brokers, ["fee"]);
+  await acceptEnqueues(brokers, []);
   assert.equal((await reuse)[0].reason.name, "OrderingKeySuspendedError");
 });
 

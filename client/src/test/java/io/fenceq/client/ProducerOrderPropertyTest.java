@@ -21,7 +21,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -38,10 +41,27 @@ class ProducerOrderPropertyTest {
         int pipelinedCommitCount = 0;
         for (int seed = 0; seed < 3_000; seed++) {
             var history = new RandomHistory(seed);
-            assertDoesNotThrow(history::runSteps, "seed=" + seed);
+            assertDoesNotThrow(() -> history.runSteps(RandomHistory::checkReplayEndsSuspension), "seed=" + seed);
             pipelinedCommitCount += history.pipelinedCommitCount;
         }
         assertTrue(pipelinedCommitCount > 300, "pipelinedCommitCount=" + pipelinedCommitCount);
+    }
+
+    @Test
+    void confirmsAllFailedCallsThatAreRepeatedInTheirOriginalOrder() {
+        runHistories(RandomHistory::checkRepeatOfFailedCalls);
+    }
+
+    @Test
+    void resumesAGroupWhoseFailedTasksAnotherClientHasCommitted() {
+        runHistories(RandomHistory::checkCommitsOfAnotherClient);
+    }
+
+    private static void runHistories(Consumer<RandomHistory> finalCheck) {
+        for (int seed = 0; seed < 1_000; seed++) {
+            var history = new RandomHistory(seed);
+            assertDoesNotThrow(() -> history.runSteps(finalCheck), "seed=" + seed);
+        }
     }
 
     private record Call(EnqueueTaskRequest task, CompletableFuture<EnqueueTaskResponse> result) {}
@@ -58,11 +78,20 @@ class ProducerOrderPropertyTest {
         private final List<Call> calls = new ArrayList<>();
         private final List<ReceivedRequest> unansweredRequests = new ArrayList<>();
         private final Set<EnqueueTaskRequest> committedTasks = new HashSet<>();
+        private final Set<EnqueueTaskRequest> tasksCommittedByProducer = new HashSet<>();
 
         private final Map<EnqueueTaskRequest, Long> callIdsByTask = new HashMap<>();
 
         /** The model: the tasks that hold a position, in its order. */
         private final Set<EnqueueTaskRequest> positions = new LinkedHashSet<>();
+
+        /** The calls of each invocation of the producer, except those that a resume has given up. */
+        private final List<List<Call>> repeatableBatches = new ArrayList<>();
+
+        /** The tasks whose last pending call has ended with an unknown outcome, and which are neither confirmed nor given up. */
+        private final Set<EnqueueTaskRequest> tasksInDoubt = new HashSet<>();
+
+        private final List<String> taskKeysWronglyReportedAsNotApplied = new ArrayList<>();
 
         private int taskCount;
         private int pipelinedCommitCount;
@@ -78,16 +107,21 @@ class ProducerOrderPropertyTest {
                             .withMaxPendingCalls(maxPendingCalls));
         }
 
-        void runSteps() {
+        void runSteps(Consumer<RandomHistory> finalCheck) {
             enqueueTask(createTask(queues.get(0)));
             for (int step = 0; step < 80; step++) {
                 runRandomStep();
                 if (random.nextInt(3) > 0) receiveRequests();
             }
-            if (random.nextBoolean()) checkReplayEndsSuspension();
+            if (random.nextBoolean()) {
+                advanceTime(2 * CALL_TIMEOUT_MILLIS);
+                answerAllRequests();
+                finalCheck.accept(this);
+            }
             producer.shutdown();
             advanceTime(2 * CALL_TIMEOUT_MILLIS);
             assertTrue(producer.whenTerminated().isDone(), "the shutdown has not ended");
+            assertEquals(List.of(), taskKeysWronglyReportedAsNotApplied);
             for (Call call : calls) {
                 assertTrue(call.result().isDone(), "a call has no result");
                 assertTrue(call.result().isCompletedExceptionally() || committedTasks.contains(call.task()));
@@ -113,8 +147,6 @@ class ProducerOrderPropertyTest {
         }
 
         private void checkReplayEndsSuspension() {
-            advanceTime(2 * CALL_TIMEOUT_MILLIS);
-            answerAllRequests();
             int firstIndex = calls.size();
             List<EnqueueTaskRequest> tasks = new ArrayList<>(positions);
             for (String queue : queues) tasks.add(createTask(queue));
@@ -122,9 +154,40 @@ class ProducerOrderPropertyTest {
                 enqueueTask(task);
                 if ((calls.size() - firstIndex) % maxPendingCalls == 0) answerAllRequests();
             }
+            checkCallsSucceed(firstIndex);
+        }
+
+        /** Some of those calls are of committed tasks, and a repeated batch includes its confirmed tasks. */
+        private void checkRepeatOfFailedCalls() {
+            int firstIndex = calls.size();
+            for (List<Call> batch : List.copyOf(repeatableBatches)) {
+                List<Call> failedCalls = batch.stream()
+                        .filter(call -> call.result().isCompletedExceptionally())
+                        .toList();
+                if (!failedCalls.isEmpty() && batch.size() > 1 && batch.size() <= maxPendingCalls) {
+                    enqueueTasks(batch.stream().map(Call::task).toList());
+                    checkCallsSucceed(firstIndex);
+                    continue;
+                }
+                for (Call call : failedCalls) {
+                    enqueueTask(call.task());
+                    checkCallsSucceed(firstIndex);
+                }
+            }
+        }
+
+        /** The other group stays suspended meanwhile. */
+        private void checkCommitsOfAnotherClient() {
+            String queue = drawElement(queues);
+            listPositions(queue).toList().forEach(this::commitTask);
+            enqueueTask(createTask(queue));
+            checkCallsSucceed(calls.size() - 1);
+        }
+
+        private void checkCallsSucceed(int firstIndex) {
             answerAllRequests();
             for (Call call : calls.subList(firstIndex, calls.size()))
-                assertTrue(call.result().getNow(null) != null, "a repeated call has no result");
+                assertTrue(call.result().getNow(null) != null, "a call has no result");
         }
 
         private EnqueueTaskRequest createTask(String queue) {
@@ -136,7 +199,7 @@ class ProducerOrderPropertyTest {
         }
 
         private void enqueueTask(EnqueueTaskRequest task) {
-            producer.enqueueTask(task, recordCall(task));
+            producer.enqueueTask(task, recordCalls(List.of(task)).get(0));
         }
 
         private void enqueueAtomicBatch(String queue) {
@@ -146,14 +209,38 @@ class ProducerOrderPropertyTest {
                 boolean isRepeat = earlierTask.getQueue().equals(queue) && random.nextBoolean();
                 tasks.add(isRepeat ? earlierTask : createTask(queue));
             }
-            producer.enqueueTasks(tasks, tasks.stream().map(this::recordCall).toList());
+            enqueueTasks(tasks);
         }
 
-        private CompletableFuture<EnqueueTaskResponse> recordCall(EnqueueTaskRequest task) {
+        private void enqueueTasks(List<EnqueueTaskRequest> tasks) {
+            producer.enqueueTasks(tasks, recordCalls(tasks));
+        }
+
+        private List<CompletableFuture<EnqueueTaskResponse>> recordCalls(List<EnqueueTaskRequest> tasks) {
+            List<Call> batch = tasks.stream().map(this::recordCall).toList();
+            repeatableBatches.add(new ArrayList<>(batch));
+            return batch.stream().map(Call::result).toList();
+        }
+
+        private Call recordCall(EnqueueTaskRequest task) {
             if (!committedTasks.contains(task)) positions.add(task);
             var call = new Call(task, new CompletableFuture<>());
             calls.add(call);
-            return call.result();
+            var unused = call.result().whenComplete((response, failure) -> recordResult(task, failure));
+            return call;
+        }
+
+        private void recordResult(EnqueueTaskRequest task, @Nullable Throwable failure) {
+            if (failure == null) tasksInDoubt.remove(task);
+            if (!(failure instanceof FenceqException exception)) return;
+            if (!exception.isOutcomeUnknown() && tasksInDoubt.contains(task) && tasksCommittedByProducer.contains(task))
+                taskKeysWronglyReportedAsNotApplied.add(task.getTaskKey());
+            if (exception.isOutcomeUnknown() && !hasPendingCall(task)) tasksInDoubt.add(task);
+        }
+
+        private boolean hasPendingCall(EnqueueTaskRequest task) {
+            return calls.stream()
+                    .anyMatch(call -> call.task().equals(task) && !call.result().isDone());
         }
 
         private void resumeKey(String queue) {
@@ -163,10 +250,11 @@ class ProducerOrderPropertyTest {
                     .toList();
             if (resumesAll) producer.resumeAllOrderingKeys();
             else resumedQueues.forEach(resumedQueue -> producer.resumeOrderingKey(resumedQueue, "k"));
-            positions.removeIf(task -> resumedQueues.contains(task.getQueue())
-                    && calls.stream()
-                            .noneMatch(call ->
-                                    call.task().equals(task) && !call.result().isDone()));
+            Predicate<EnqueueTaskRequest> isGivenUp =
+                    task -> resumedQueues.contains(task.getQueue()) && !hasPendingCall(task);
+            positions.removeIf(isGivenUp);
+            tasksInDoubt.removeIf(isGivenUp);
+            for (List<Call> batch : repeatableBatches) batch.removeIf(call -> isGivenUp.test(call.task()));
         }
 
         private void advanceTime(long durationMillis) {
@@ -228,7 +316,10 @@ class ProducerOrderPropertyTest {
                 if (!received.stream().isClosed) received.stream().refuse(request, ErrorCode.PREDECESSOR_MISSING);
                 return;
             }
-            listTasks(request).forEach(this::commitTask);
+            for (EnqueueTaskRequest task : listTasks(request)) {
+                if (!committedTasks.contains(stripTask(task))) tasksCommittedByProducer.add(stripTask(task));
+                commitTask(task);
+            }
             if (received.stream().isClosed) return;
             boolean isMissing = request.hasGetTask()
                     && !committedTasks.contains(createTask(

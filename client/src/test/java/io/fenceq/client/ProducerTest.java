@@ -25,6 +25,7 @@ import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.EnqueueTasksResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.Predecessor;
 import io.fenceq.protocol.v1.QueueShards;
 import io.fenceq.protocol.v1.RepairTaskRequest;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -356,17 +358,18 @@ class ProducerTest {
         enqueue("q", "charge", "k");
         getStream().refuse(takeEnqueue("charge"), ErrorCode.PERMISSION_DENIED);
         enqueue("q", "refund", "k");
-        getStream().accept(getStream().takeRequest());
+        answerTaskLookups(takeTaskLookups("charge"), "charge");
         getStream().refuse(takeEnqueue("refund"), ErrorCode.PERMISSION_DENIED);
 
         var failedRepeat = enqueue("q", "charge", "k");
-        for (int index = 0; index < 2; index++)
-            getStream().refuse(getStream().takeRequest(), ErrorCode.PERMISSION_DENIED);
+        for (String taskKey : List.of("charge", "refund"))
+            getStream().refuse(takeTaskLookups(taskKey).get(0), ErrorCode.PERMISSION_DENIED);
         assertTrue(getFailure(failedRepeat).isOutcomeUnknown());
 
         var repeat = enqueue("q", "charge", "k");
+        List<Request> lookups = takeTaskLookups("charge");
         assertFalse(repeat.isDone(), "only a broker can tell whether the task still exists");
-        answerLookups("charge");
+        answerTaskLookups(lookups, "charge");
         assertTrue(repeat.getNow(null).getDuplicate());
         enqueue("q", "refund", "k");
         takeEnqueue("refund");
@@ -574,10 +577,11 @@ class ProducerTest {
         getStream().accept(takeEnqueue("charge"));
 
         var repeat = enqueue("q", "charge", "k");
-        answerLookups("charge");
+        answerTaskLookups(takeTaskLookups("charge"), "charge");
         assertTrue(repeat.getNow(null).getDuplicate());
-        enqueue("q", "refund", "k");
-        takeEnqueue("refund");
+        var refund = enqueue("q", "refund", "k");
+        getStream().accept(takeEnqueue("refund"));
+        assertFalse(refund.getNow(null).getDuplicate());
     }
 
     @Test
@@ -843,9 +847,21 @@ class ProducerTest {
         getStream().refuse(takeEnqueue("debit", "credit"), ErrorCode.TASK_KEY_CONFLICT);
 
         var results = enqueueBatch("k", "debit", "fee");
-        answerLookups();
+        answerTaskLookups(takeTaskLookups("fee", "debit"));
+        answerTaskLookups(takeTaskLookups("credit"));
         for (var result : results) assertFalse(getFailure(result).isOutcomeUnknown());
         assertEquals(List.of(), getStream().takeRequests());
+    }
+
+    @Test
+    void sendsAtomicBatchThatStraddlesFailedTaskOnceALookupHasFoundThatTask() {
+        enqueueBatch("k", "debit", "credit");
+        getStream().refuse(takeEnqueue("debit", "credit"), ErrorCode.TASK_KEY_CONFLICT);
+
+        enqueueBatch("k", "debit", "fee");
+        answerTaskLookups(takeTaskLookups("fee", "debit"));
+        answerTaskLookups(takeTaskLookups("credit"), "credit");
+        takeEnqueue("debit", "fee");
     }
 
     @Test
@@ -860,9 +876,8 @@ class ProducerTest {
         enqueueBatch("k", "charge");
         getStream().accept(takeEnqueue("charge"));
         var results = enqueueBatch("k", "charge", "refund");
-        Request repeat = Iterables.getOnlyElement(answerLookups("charge"));
-        assertEquals(List.of("refund"), listTaskKeys(repeat));
-        getStream().accept(repeat);
+        answerTaskLookups(takeTaskLookups("charge", "refund"), "charge");
+        getStream().accept(takeEnqueue("refund"));
         assertTrue(results.get(0).getNow(null).getDuplicate());
         assertFalse(results.get(1).getNow(null).getDuplicate());
 
@@ -870,8 +885,10 @@ class ProducerTest {
         enqueueBatch("k", "fee");
         getStream().refuse(takeEnqueue("fee"), ErrorCode.PERMISSION_DENIED);
         var reuse = enqueueBatch("k", "charge").get(0);
-        assertEquals(List.of(), answerLookups());
+        answerTaskLookups(takeTaskLookups("charge"));
+        answerTaskLookups(takeTaskLookups("fee"));
         assertInstanceOf(OrderingKeySuspendedException.class, getFailure(reuse));
+        assertEquals(List.of(), getStream().takeRequests());
     }
 
     @Test
@@ -882,15 +899,31 @@ class ProducerTest {
         getStream().refuse(takeEnqueue("fee"), ErrorCode.PERMISSION_DENIED);
 
         enqueueBatch("k", "debit", "credit", "fee");
-        getStream().refuse(Iterables.getOnlyElement(answerLookups("debit", "credit")), ErrorCode.PERMISSION_DENIED);
+        answerTaskLookups(takeTaskLookups("debit", "credit", "fee"), "debit", "credit");
+        getStream().refuse(takeEnqueue("fee"), ErrorCode.PERMISSION_DENIED);
         var results = enqueueBatch("k", "debit", "credit", "fee");
-        Request request = Iterables.getOnlyElement(answerLookups("debit", "credit"));
-        assertEquals(List.of("fee"), listTaskKeys(request));
-        getStream().accept(request);
+        answerTaskLookups(takeTaskLookups("debit", "credit", "fee"), "debit", "credit");
+        getStream().accept(takeEnqueue("fee"));
 
         for (var result : results) assertNotNull(result.getNow(null));
         enqueue("q", "later", "k");
         takeEnqueue("later");
+    }
+
+    @Test
+    void sendsBatchThatRepeatsAConfirmedTaskBetweenTwoFailedOnes() {
+        enqueue("q", "debit", "k");
+        getStream().accept(takeEnqueue("debit"));
+        enqueue("q", "fee", "k");
+        enqueue("q", "refund", "k");
+        getStream().refuse(takeFirstAndRefuseSuccessors("fee", "refund"), ErrorCode.PERMISSION_DENIED);
+
+        var results = enqueueBatch("k", "fee", "debit");
+        answerTaskLookups(takeTaskLookups("debit", "fee"), "debit");
+        getStream().accept(takeEnqueue("fee"));
+
+        assertFalse(results.get(0).getNow(null).getDuplicate());
+        assertTrue(results.get(1).getNow(null).getDuplicate());
     }
 
     @Test
@@ -900,7 +933,8 @@ class ProducerTest {
 
         var results = enqueueBatch("k", "refund", "charge");
 
-        assertEquals(List.of(), answerLookups());
+        answerTaskLookups(takeTaskLookups("refund", "charge"));
+        assertEquals(List.of(), getStream().takeRequests());
         assertInstanceOf(OrderingKeySuspendedException.class, getFailure(results.get(0)));
         assertInstanceOf(OrderingKeySuspendedException.class, getFailure(results.get(1)));
     }
@@ -996,22 +1030,28 @@ class ProducerTest {
         return requests.get(0);
     }
 
-    /** Answers lookups of tasks until none is left, and returns the other requests. */
-    @CanIgnoreReturnValue
-    private List<Request> answerLookups(String... committedTaskKeys) {
-        List<Request> otherRequests = new ArrayList<>();
-        for (var requests = getStream().takeRequests();
-                !requests.isEmpty();
-                requests = getStream().takeRequests()) {
-            for (Request request : requests) {
-                if (!request.hasGetTask()) otherRequests.add(request);
-                else if (List.of(committedTaskKeys)
-                        .contains(request.getGetTask().getTaskKey()))
-                    getStream().accept(request);
-                else getStream().refuse(request, ErrorCode.TASK_NOT_FOUND);
-            }
+    /** Checks that the only requests are lookups of {@code expectedTaskKeys}, each with the digest of its content. */
+    private List<Request> takeTaskLookups(String... expectedTaskKeys) {
+        var lookup = GetTaskRequest.newBuilder()
+                .setQueue("q")
+                .setOrderingKey("k")
+                .setContentDigest(new ContentDigest().digestContent("k", ByteString.EMPTY));
+        List<Request> requests = getStream().takeRequests();
+        assertEquals(
+                Stream.of(expectedTaskKeys)
+                        .map(taskKey -> lookup.setTaskKey(taskKey).build())
+                        .toList(),
+                Lists.transform(requests, Request::getGetTask));
+        return requests;
+    }
+
+    /** Answers that only {@code committedTaskKeys} exist. */
+    private void answerTaskLookups(List<Request> lookups, String... committedTaskKeys) {
+        for (Request lookup : lookups) {
+            if (List.of(committedTaskKeys).contains(lookup.getGetTask().getTaskKey()))
+                getStream().accept(lookup);
+            else getStream().refuse(lookup, ErrorCode.TASK_NOT_FOUND);
         }
-        return otherRequests;
     }
 
     private static List<String> listTaskKeys(Request request) {

@@ -115,8 +115,8 @@ final class KeyOrder {
         /** Its result must be known before any later task is sent. */
         boolean mustBeSentAlone;
 
-        /** The task was committed after an earlier call had failed, so this is probably that call's repeat. */
-        boolean isResolved;
+        /** A call for the task repeats a failed call or batch, although the task may be committed. */
+        boolean mayBeDuplicate;
 
         boolean hasFailedCall;
 

@@ -74,6 +74,17 @@ final class KeySequencer {
         }
     }
 
+    /** A batch that repeats a failed task may also contain confirmed ones, which no later failure must suspend. */
+    void addAtomicBatch(List<PendingEnqueue> batch, @Nullable Problem refusal) {
+        boolean isRepeat = false;
+        for (PendingEnqueue call : batch) {
+            addCall(call, refusal);
+            isRepeat |= call.getPosition().hasFailedCall || call.getPosition().mayBeDuplicate;
+        }
+        if (!isRepeat || refusal != null) return;
+        for (PendingEnqueue call : batch) call.getPosition().mayBeDuplicate = true;
+    }
+
     private boolean canPipeline(PendingEnqueue call, PendingEnqueue predecessor) {
         return !call.getPosition().mustBeSentAlone
                 && call.getPosition().order.countPositions() <= MAX_PIPELINED_TASKS

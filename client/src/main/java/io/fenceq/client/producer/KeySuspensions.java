@@ -83,13 +83,11 @@ final class KeySuspensions {
 
     /**
      * Fails an atomic {@code batch} that cannot be sent at {@code firstPosition}, unless lookups show that the tasks which are out
-     * of order are duplicates.
+     * of order, or the failed ones between them, are committed.
      */
     void resolveUnsendableBatch(List<PendingEnqueue> batch, TaskPosition firstPosition) {
         boolean hasFailedPart = batch.stream().anyMatch(call -> call.state != PendingEnqueue.State.WAITING);
-        boolean isLookupPending = false;
-        for (PendingEnqueue call : batch) isLookupPending |= !hasFailedPart && awaitOwnLookup(call);
-        if (isLookupPending) return;
+        if (!hasFailedPart && awaitBatchLookups(batch, firstPosition.order)) return;
         for (PendingEnqueue call : batch) {
             if (!hasFailedPart) table.rejectCall(call, firstPosition);
             else if (call.state == PendingEnqueue.State.WAITING) table.failCall(call, UNRESOLVED_PREDECESSOR);
@@ -147,10 +145,16 @@ final class KeySuspensions {
     /** Starts the next lookup that can spare {@code call} its rejection, and returns whether one is pending. */
     private boolean awaitLookups(PendingEnqueue call, TaskPosition failure) {
         if (failure.requiresResume || isPastDeadline(call)) return false;
-        if (call.getPosition().isResolved && awaitOwnLookup(call)) return true;
+        if (call.getPosition().mayBeDuplicate && awaitOwnLookup(call)) return true;
         if (failure.checkedCallIndex >= call.callIndex) return false;
         if (!failure.isLookupPending) lookUpFailedTask(failure, call.deadlineMillis);
         return true;
+    }
+
+    private boolean awaitBatchLookups(List<PendingEnqueue> batch, KeyOrder order) {
+        boolean isLookupPending = order.listPositions().stream().anyMatch(position -> position.isLookupPending);
+        for (PendingEnqueue call : batch) isLookupPending |= awaitOwnLookup(call);
+        return isLookupPending;
     }
 
     private void lookUpFailedTask(TaskPosition failure, long deadlineMillis) {

@@ -81,8 +81,8 @@ final class PositionTable {
         if (position == null) {
             position = new TaskPosition(identity, order, call.callIndex, nowMillis);
             Long resolvedDigest = digestsByResolvedTask.isEmpty() ? null : digestsByResolvedTask.get(identity);
-            position.isResolved = resolvedDigest != null && resolvedDigest == digestContent(call);
-            position.mayBeApplied = position.isResolved;
+            position.mayBeDuplicate = resolvedDigest != null && resolvedDigest == digestContent(call);
+            position.mayBeApplied = position.mayBeDuplicate;
             order.insertPosition(position);
         } else if (position.isFailed()) {
             failedPositionCount--;

@@ -81,7 +81,7 @@ public final class Producer {
             // The buffer only fills up meanwhile, so the last task's refusal stands for all.
             Problem refusal = null;
             for (PendingEnqueue enqueue : batch) refusal = reserveBuffer(enqueue.task.getSerializedSize());
-            for (PendingEnqueue enqueue : List.copyOf(batch)) sequencer.addCall(enqueue, refusal);
+            sequencer.addAtomicBatch(batch, refusal);
         }
     }
 

@@ -80,16 +80,28 @@ final class FormatFixture {
         queues.checkUnchanged();
         queues.runRemainingTasks();
         queues.finishLeasedTask(Files.readString(getReceiptFile(directory, queuePrefix)));
-        if (hasSampleFlows(archive)) new SampleFlows(client, queuePrefix).checkAndRunTasks();
+        checkAndRunLaterSamples(client, archive, queuePrefix);
     }
 
     static void checkRestoredQueues(FenceqClient client, Path archive, String queuePrefix) {
         new SampleQueues(client, queuePrefix).checkUnchanged();
-        if (hasSampleFlows(archive)) new SampleFlows(client, queuePrefix).checkAndRunTasks();
+        checkAndRunLaterSamples(client, archive, queuePrefix);
     }
 
-    private static boolean hasSampleFlows(Path archive) {
-        return !archive.getFileName().toString().matches("0\\.[123]\\.0\\.zip");
+    /** Covers the samples that the first releases lack. */
+    private static void checkAndRunLaterSamples(FenceqClient client, Path archive, String queuePrefix) {
+        String name = archive.getFileName().toString();
+        if (!name.matches("0\\.[1-3]\\..*")) new SampleFlows(client, queuePrefix).checkAndRunTasks();
+        if (!name.matches("0\\.[1-4]\\..*")) new SampleFeatures(client, queuePrefix).checkAndRunTasks();
+    }
+
+    /** Creates all samples with {@code queuePrefix}, and saves the receipt of the leased task in {@code directory}. */
+    static void createSamples(FenceqClient client, Path directory, String queuePrefix) throws IOException {
+        Files.writeString(
+                getReceiptFile(directory, queuePrefix),
+                new SampleQueues(client, queuePrefix).createQueues().getReceipt());
+        new SampleFlows(client, queuePrefix).createQueues();
+        new SampleFeatures(client, queuePrefix).createQueues();
     }
 
     static Path getReceiptFile(Path directory, String queuePrefix) {
@@ -100,10 +112,7 @@ final class FormatFixture {
         try (var cluster = LocalCluster.start(createClusterOptions(directory));
                 var client = FenceqClient.connect(cluster.getHttpAddresses().get(0))) {
             for (String prefix : QUEUE_PREFIXES) {
-                Files.writeString(
-                        getReceiptFile(directory, prefix),
-                        new SampleQueues(client, prefix).createQueues().getReceipt());
-                new SampleFlows(client, prefix).createQueues();
+                createSamples(client, directory, prefix);
                 // A log entry triggers the periodic flush.
                 while (listFiles(directory).stream()
                         .noneMatch(file -> file.toString().endsWith(".sst"))) {
@@ -118,7 +127,7 @@ final class FormatFixture {
                             "create",
                             "--store=" + cluster.getStores().get(0).address(),
                             directory.resolve(BACKUP_FILE_NAME).toString())
-                    .assertSuccess("11 queues");
+                    .assertSuccess("27 queues");
             cluster.killAllNodes();
         }
         try (var output = new ZipOutputStream(Files.newOutputStream(archive))) {

@@ -94,11 +94,8 @@ class PostgresUpgradeTest {
         Path receiptFile = FormatFixture.getReceiptFile(directory, QUEUE_PREFIX);
         try (var cluster = startCluster();
                 var client = FenceqClient.connect(cluster.getHttpAddresses().get(0))) {
-            Files.writeString(
-                    receiptFile,
-                    new SampleQueues(client, QUEUE_PREFIX).createQueues().getReceipt());
-            new SampleFlows(client, QUEUE_PREFIX).createQueues();
-            runBackupCommand("create").assertSuccess("5 queues");
+            FormatFixture.createSamples(client, directory, QUEUE_PREFIX);
+            runBackupCommand("create").assertSuccess("13 queues");
             cluster.killAllNodes();
         }
         Path dumpFile = directory.resolve(DUMP_FILE_NAME);

@@ -164,16 +164,20 @@ record SampleQueues(FenceqClient client, String prefix) {
     }
 
     void cancelLeasedTask() {
+        cancelLeasedTask("main", "leased", "a");
+        runTask("main", "behind-leased");
+    }
+
+    void cancelLeasedTask(String queue, String taskKey, String orderingKey) {
         var cancellation = RepairTaskRequest.newBuilder()
-                .setQueue(prefix + "main")
-                .setTaskKey("leased")
-                .setOrderingKey("a")
+                .setQueue(prefix + queue)
+                .setTaskKey(taskKey)
+                .setOrderingKey(orderingKey)
                 .setAction(RepairAction.CANCEL)
                 .setSuccessors(SuccessorAction.RELEASE_SUCCESSORS)
                 .setAllowLeased(true);
         client.callAsync(Request.newBuilder().setRepairTask(cancellation).build())
                 .join();
-        runTask("main", "behind-leased");
     }
 
     boolean isPaused(String queue) {
@@ -203,7 +207,7 @@ record SampleQueues(FenceqClient client, String prefix) {
                 .getTasksList();
     }
 
-    private LeasedTask leaseTask(String queue, String expectedTaskKey) {
+    LeasedTask leaseTask(String queue, String expectedTaskKey) {
         List<LeasedTask> tasks = leaseTasks(queue, WAIT_MILLIS);
         assertEquals(
                 List.of(expectedTaskKey),
@@ -223,14 +227,20 @@ record SampleQueues(FenceqClient client, String prefix) {
                 .build());
     }
 
+    void completeTask(LeasedTask task, CompleteTaskRequest.Builder completion) {
+        sendCompletion(completion.setReceipt(task.getReceipt()));
+    }
+
     private void completeTask(String receipt) {
-        client.callAsync(Request.newBuilder()
-                        .setCompleteTask(CompleteTaskRequest.newBuilder().setReceipt(receipt))
-                        .build())
+        sendCompletion(CompleteTaskRequest.newBuilder().setReceipt(receipt));
+    }
+
+    private void sendCompletion(CompleteTaskRequest.Builder completion) {
+        client.callAsync(Request.newBuilder().setCompleteTask(completion).build())
                 .join();
     }
 
-    private void failTask(LeasedTask task, FailTaskRequest.Builder failure) {
+    void failTask(LeasedTask task, FailTaskRequest.Builder failure) {
         client.callAsync(Request.newBuilder()
                         .setFailTask(failure.setReceipt(task.getReceipt()).setError("sample error"))
                         .build())

@@ -20,6 +20,8 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.memory.InMemoryCluster;
@@ -36,6 +38,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpgradeTest {
     private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
     private static final int UNKNOWN_VERSION = 99;
+    /** The ledgers of maxLeased are absent here, because a store cannot scan their tables. */
+    private static final List<Byte> FEATURE_TABLES = List.of(
+            RowKeys.NAMESPACE,
+            RowKeys.PAUSED_KEY,
+            RowKeys.RETIRED_COUNT,
+            RowKeys.RETIRED_HASHES,
+            RowKeys.SPLIT,
+            RowKeys.KEY_SUMMARY,
+            RowKeys.FAIR_READY,
+            RowKeys.INHERITING_READY,
+            RowKeys.EVENTS,
+            RowKeys.COMBINED_TASK);
 
     @TempDir
     Path directory;
@@ -90,6 +105,34 @@ class UpgradeTest {
                         .map(MoreFiles::getFileExtension)
                         .toList();
         assertTrue(extensions.containsAll(List.of("sst", "blob", "segment", "index")), extensions.toString());
+    }
+
+    /** Whether the samples produce these rows depends on the owner's state, such as its credits. */
+    @ParameterizedTest
+    @ValueSource(strings = {"src/test/fixtures", "src/test/postgres-fixtures"})
+    void latestFixtureHasRowsOfEveryFeature(Path fixtureDirectory) throws Exception {
+        FormatFixture.extractArchive(Iterables.getLast(FormatFixture.listFiles(fixtureDirectory)), directory);
+        Backup backup = Backup.locateBackup(directory.resolve(FormatFixture.BACKUP_FILE_NAME), null);
+        int shardCount = backup.readShardCount();
+        var cluster = new InMemoryCluster(shardCount);
+        BackupRestorer.restoreBackup(backup, (eventLoop, unused) -> completedFuture(cluster.connect(eventLoop)));
+
+        EventLoop eventLoop = EventLoops.createEventLoop("test");
+        try (var store = new BlockingStore(cluster.connect(eventLoop), eventLoop)) {
+            for (byte table : FEATURE_TABLES) {
+                List<ReadOperation> scans = IntStream.range(0, shardCount)
+                        .<ReadOperation>mapToObj(shard -> new ReadOperation.Scan(
+                                shard, Long.MAX_VALUE, 0, new byte[] {table}, new byte[] {(byte) (table + 1)}, 1, 1))
+                        .toList();
+                assertTrue(
+                        store.read(scans).stream()
+                                .anyMatch(result ->
+                                        !((ReadResult.Rows) result).rows().isEmpty()),
+                        String.format("no row of table=0x%02x", table));
+            }
+        } finally {
+            EventLoops.stopEventLoop(eventLoop);
+        }
     }
 
     /** A copy may be outdated, so its receipts are invalid. */

@@ -25,7 +25,9 @@ same call ID passes anyway.
 The owner does not wait for a missing predecessor. A stream delivers a key's requests in order unless one is refused or rerouted, and
 a waiting request would hold admission capacity exactly under overload.
 
-A finished task's row has no ordering key. Without a digest, a finished task of another key in the same partition therefore counts.
+A finished task's row has no ordering key. Without a digest, a finished task of another key in the same partition therefore counted at first, and a read with a wrong ordering key returned it.
+Storing a fingerprint of the key would have cost every retained task its bytes. `OrderingKeyComparison` instead looks for the task's entry in the key's history, whose position follows
+from the task's row. That costs one scan, and only for a request that names such a task without a digest or call ID. Its latency is not measured.
 
 ## The SDKs
 

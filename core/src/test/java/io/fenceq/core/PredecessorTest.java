@@ -104,6 +104,22 @@ class PredecessorTest {
         broker.assertFails(PREDECESSOR_MISSING, formatEnqueue("refund", AFTER_CHARGE));
         broker.drainTasks();
         broker.assertFails(PREDECESSOR_MISSING, formatEnqueue("refund", formatAfter("charge", "payload of charge")));
+        broker.assertFails(PREDECESSOR_MISSING, formatEnqueue("refund", AFTER_CHARGE));
+    }
+
+    @Test
+    void enqueueThatComparesAFinishedPredecessorKeepsItsPosition() {
+        broker.enqueueTasks("q", "a", "charge");
+        broker.drainTasks();
+        broker.holdNextScan();
+        List<Response> refund = broker.submit(formatEnqueue("refund", AFTER_CHARGE));
+        List<Response> fee = broker.submit(formatEnqueue("fee", ""));
+        broker.advanceMillis(5);
+        assertEquals(List.of(), refund);
+        broker.releaseScan();
+
+        assertTrue(broker.await(refund).hasEnqueueTask() && broker.await(fee).hasEnqueueTask());
+        assertEquals(List.of("refund", "fee"), broker.drainTasks());
     }
 
     @Test

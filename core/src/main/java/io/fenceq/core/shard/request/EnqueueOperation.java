@@ -179,8 +179,10 @@ final class EnqueueOperation extends RequestOperation {
         return !isWaiting();
     }
 
-    private void requirePurgedTasks() {
+    /** Requires what the rows that are loaded by now refer to. */
+    private void requireReferencedRows() {
         for (Item item : items) {
+            if (item.predecessor != null) item.predecessor.requireOrderingKey();
             if (item.purgedWindows == null) continue;
             item.purgedWindows.requireTask(requireNonNull(item.deduplication));
             if (item.alternateDeduplication != null) item.purgedWindows.requireTask(item.alternateDeduplication);
@@ -190,7 +192,7 @@ final class EnqueueOperation extends RequestOperation {
     @Override
     public void run() {
         requireDiscardedTaskKeys();
-        if (!isWaiting()) requirePurgedTasks();
+        if (!isWaiting()) requireReferencedRows();
         if (isWaiting()
                 || !checkPartitions()
                 || !requireAppends()

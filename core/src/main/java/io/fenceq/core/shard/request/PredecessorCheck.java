@@ -26,6 +26,10 @@ final class PredecessorCheck {
     private final Predecessor predecessor;
     private final RowDigest keyRow;
     private final TaskRow task;
+
+    /** Null if a content digest or a call ID identifies the predecessor, which spares the read of its key's history. */
+    private final @Nullable OrderingKeyComparison comparison;
+
     private @Nullable DeduplicationRow discardedTaskKey;
 
     /** Requires the predecessor's rows. {@code successor} has {@code index} in its request, and the ordering key {@code keyRow}. */
@@ -40,6 +44,14 @@ final class PredecessorCheck {
         task = operation.requireNewTask(
                 partition,
                 getRowKeys().digestKey(queueId, predecessor.getTaskKeyBytes().toByteArray()));
+        comparison = predecessor.hasContentDigest() || predecessor.getCallId() != 0
+                ? null
+                : new OrderingKeyComparison(operation, task, keyRow);
+    }
+
+    /** Call before each decision, once the predecessor's row is loaded. */
+    void requireOrderingKey() {
+        if (comparison != null) comparison.requireHistoryEntry();
     }
 
     /** Call before each decision, because the partition may have discarded its first task key meanwhile. */
@@ -55,6 +67,7 @@ final class PredecessorCheck {
 
     boolean isCommitted() {
         if (task.exists()) {
+            if (comparison != null) return comparison.isMatch();
             MutableTaskRecord record = task.record;
             // A finished task retains its ordering key only in its content digest.
             return matches(

@@ -19,7 +19,7 @@ abstract class TaskKeyOperation extends RequestOperation {
     final @Nullable StepKey stepKey;
 
     private final String orderingKey;
-    private @Nullable HistoryEntrySearch historySearch;
+    private @Nullable OrderingKeyComparison comparison;
 
     /** Unless {@code orderingKey} is empty, only a task of that ordering key is found. */
     TaskKeyOperation(Shard shard, ShardCall call, String queue, String taskKey, String orderingKey) {
@@ -69,15 +69,12 @@ abstract class TaskKeyOperation extends RequestOperation {
     /** Returns whether {@code task} has the request's ordering key. The result is valid only if the operation is not waiting. */
     private boolean requireOrderingKey(QueuePartition partition, TaskRow task) {
         if (orderingKey.isEmpty()) return true;
-        if (!task.isRetired()) return orderingKey.equals(task.record.getOrderingKey());
-        // Release 0.4.0 or an earlier one has finished the task, and only 0.4.0 has written a history entry.
-        if (task.record.retiredQueueId == 0) return true;
-        if (historySearch == null || historySearch.finishMillis != task.record.history.getLastTime()) {
+        if (comparison == null) {
             long groupId = partition.getDescriptor().getGroup().getGroupId();
-            historySearch = new HistoryEntrySearch(
-                    this, shard.resources.rowKeys.digestKey(groupId, orderingKey.getBytes(UTF_8)), task);
-            historySearch.start();
+            comparison = new OrderingKeyComparison(
+                    this, task, shard.resources.rowKeys.digestKey(groupId, orderingKey.getBytes(UTF_8)));
         }
-        return historySearch.isFound();
+        comparison.requireHistoryEntry();
+        return comparison.isMatch();
     }
 }

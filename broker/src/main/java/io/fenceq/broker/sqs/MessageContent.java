@@ -3,8 +3,8 @@ package io.fenceq.broker.sqs;
 import static io.fenceq.broker.sqs.SqsException.createInvalidParameter;
 import static io.fenceq.broker.sqs.SqsException.quoteText;
 import static io.fenceq.broker.sqs.SqsException.requireParameter;
-import static io.fenceq.core.common.TaskHeaders.TYPE_PREFIX;
-import static io.fenceq.core.common.TaskHeaders.isBinaryType;
+import static io.fenceq.protocol.TaskHeaders.TYPE_PREFIX;
+import static io.fenceq.protocol.TaskHeaders.isBinaryType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 

@@ -4,6 +4,7 @@ import static io.fenceq.broker.sqs.SqsException.quoteText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import io.fenceq.protocol.SqsQueues;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskCounts;
@@ -17,13 +18,13 @@ import java.util.TreeMap;
 /** Maps SQS queue attributes to a queue. VisibilityTimeout and DelaySeconds are settings, and the others are labels. */
 final class QueueAttributes {
     static final String CONTENT_BASED_DEDUPLICATION = "ContentBasedDeduplication";
-    static final String CREATED_TIMESTAMP = "CreatedTimestamp";
+    static final String CREATED_TIMESTAMP = SqsQueues.CREATED_TIMESTAMP;
     static final String DEDUPLICATION_SCOPE = "DeduplicationScope";
     static final String DELAY_SECONDS = "DelaySeconds";
     static final String FIFO_QUEUE = "FifoQueue";
-    static final String LAST_MODIFIED_TIMESTAMP = "LastModifiedTimestamp";
+    static final String LAST_MODIFIED_TIMESTAMP = SqsQueues.LAST_MODIFIED_TIMESTAMP;
     static final String MAXIMUM_MESSAGE_SIZE = "MaximumMessageSize";
-    static final String REDRIVE_POLICY = "RedrivePolicy";
+    static final String REDRIVE_POLICY = SqsQueues.REDRIVE_POLICY;
     static final String WAIT_TIME_SECONDS = "ReceiveMessageWaitTimeSeconds";
     static final String MESSAGE_GROUP_SCOPE = "messageGroup";
     static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -34,7 +35,6 @@ final class QueueAttributes {
     private static final String RETENTION_PERIOD = "MessageRetentionPeriod";
     private static final String MANAGED_ENCRYPTION = "SqsManagedSseEnabled";
     private static final String VISIBILITY_TIMEOUT = "VisibilityTimeout";
-    private static final String LABEL_PREFIX = "sqs:attribute:";
     private static final long MIN_LEASE_MILLIS = 100;
 
     private static final Map<String, String> DEFAULTS = Map.of(
@@ -72,9 +72,9 @@ final class QueueAttributes {
 
     static Map<String, String> createLabels(Map<String, String> normalized) {
         Map<String, String> labels = new HashMap<>();
-        normalized.forEach((name, value) -> labels.put(LABEL_PREFIX + name, value));
-        labels.remove(LABEL_PREFIX + VISIBILITY_TIMEOUT);
-        labels.remove(LABEL_PREFIX + DELAY_SECONDS);
+        normalized.forEach((name, value) -> labels.put(SqsQueues.ATTRIBUTE_PREFIX + name, value));
+        labels.remove(SqsQueues.ATTRIBUTE_PREFIX + VISIBILITY_TIMEOUT);
+        labels.remove(SqsQueues.ATTRIBUTE_PREFIX + DELAY_SECONDS);
         return labels;
     }
 
@@ -86,8 +86,8 @@ final class QueueAttributes {
     static Map<String, String> readAttributes(Queue queue) {
         Map<String, String> attributes = new TreeMap<>(DEFAULTS);
         queue.getLabelsMap().forEach((label, value) -> {
-            if (!label.startsWith(LABEL_PREFIX) || value.isEmpty()) return;
-            String name = label.substring(LABEL_PREFIX.length());
+            if (!label.startsWith(SqsQueues.ATTRIBUTE_PREFIX) || value.isEmpty()) return;
+            String name = label.substring(SqsQueues.ATTRIBUTE_PREFIX.length());
             boolean isTimestamp = name.equals(CREATED_TIMESTAMP) || name.equals(LAST_MODIFIED_TIMESTAMP);
             // The native API can set a label to any text.
             attributes.put(name, isTimestamp ? value : normalizeAttribute(name, value));

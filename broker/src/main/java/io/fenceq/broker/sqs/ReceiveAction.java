@@ -7,7 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.util.concurrent.RateLimiter;
 import io.fenceq.broker.sqs.QueueConfigs.QueueConfig;
 import io.fenceq.broker.sqs.SqsModel.ReceiveInput;
-import io.fenceq.core.common.TaskHeaders;
+import io.fenceq.protocol.TaskHeaders;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ExtendLeaseRequest;

@@ -7,7 +7,7 @@ import com.google.common.primitives.Ints;
 import io.fenceq.broker.sqs.SqsModel.AttributeValue;
 import io.fenceq.broker.sqs.SqsModel.Message;
 import io.fenceq.broker.sqs.SqsModel.ReceiveInput;
-import io.fenceq.core.common.TaskHeaders;
+import io.fenceq.protocol.TaskHeaders;
 import io.fenceq.protocol.v1.LeasedTask;
 import java.util.ArrayList;
 import java.util.Base64;

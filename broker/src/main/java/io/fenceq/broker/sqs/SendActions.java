@@ -13,7 +13,7 @@ import io.fenceq.broker.sqs.SqsModel.AttributeValue;
 import io.fenceq.broker.sqs.SqsModel.BatchInput;
 import io.fenceq.broker.sqs.SqsModel.SendEntry;
 import io.fenceq.broker.sqs.SqsModel.SendResult;
-import io.fenceq.core.common.TaskHeaders;
+import io.fenceq.protocol.TaskHeaders;
 import io.fenceq.core.gateway.request.RequestValidator;
 import io.fenceq.protocol.v1.Deduplication;
 import io.fenceq.protocol.v1.EnqueueResult;

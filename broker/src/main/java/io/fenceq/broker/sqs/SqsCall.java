@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.fenceq.broker.call.GatewayAccess;
 import io.fenceq.broker.http.Exchange;
-import io.fenceq.core.common.TaskHeaders;
+import io.fenceq.protocol.TaskHeaders;
 import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.Request;

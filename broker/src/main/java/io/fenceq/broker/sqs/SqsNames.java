@@ -5,12 +5,12 @@ import static io.fenceq.broker.sqs.SqsException.quoteText;
 import static io.fenceq.broker.sqs.SqsException.requireParameter;
 
 import com.google.common.base.CharMatcher;
+import io.fenceq.protocol.SqsQueues;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax of queue names, URLs, ARNs and IDs. A URL or ARN names its queue by its last component alone. */
 final class SqsNames {
     static final String ACCOUNT_ID = "000000000000";
-    static final String FIFO_SUFFIX = ".fifo";
     static final int MAX_NAME_LENGTH = 80;
 
     static final CharMatcher NAME_CHARACTERS = CharMatcher.inRange('A', 'Z')
@@ -25,10 +25,10 @@ final class SqsNames {
     private SqsNames() {}
 
     static boolean isFifoName(String name) {
-        int stemLength = name.length() - FIFO_SUFFIX.length();
+        int stemLength = name.length() - SqsQueues.NAME_SUFFIX.length();
         return stemLength > 0
                 && name.length() <= MAX_NAME_LENGTH
-                && name.endsWith(FIFO_SUFFIX)
+                && name.endsWith(SqsQueues.NAME_SUFFIX)
                 && NAME_CHARACTERS.matchesAllOf(name.substring(0, stemLength));
     }
 

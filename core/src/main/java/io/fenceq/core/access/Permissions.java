@@ -1,12 +1,12 @@
 package io.fenceq.core.access;
 
-import static io.fenceq.core.common.Labels.REDRIVE_POLICY_LABEL;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.fenceq.protocol.SqsQueues;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.proto.Caller;
 import io.fenceq.protocol.Changes;
@@ -25,8 +25,6 @@ import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TokenPermissions;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class Permissions {
     private static final int MAX_QUOTED_CHARS = 255;
 
-    /** Matches the last part of an ARN in a JSON string without escapes. */
-    private static final Pattern QUEUE_OF_ARN = Pattern.compile("[:\"]([\\w-]++\\.fifo)(?=\")");
 
     private static final ImmutableSet<OperationCase> PREFIX_OPERATIONS = Sets.immutableEnumSet(
             OperationCase.LIST_QUEUES,
@@ -302,19 +298,20 @@ public final class Permissions {
     private static @Nullable Problem findSettingsProblem(
             Principal principal, String queue, QueueSettings settings, Map<String, String> labels) {
         Problem problem = findProblem(principal, Action.ADMINISTER, queue);
-        if (problem == null) problem = findRedriveProblem(principal, labels.getOrDefault(REDRIVE_POLICY_LABEL, ""));
+        if (problem == null) problem = findRedriveProblem(principal, labels);
         return problem != null || settings.getRateLimit().isEmpty()
                 ? problem
                 : findReachProblem(principal, "rateLimit", settings.getRateLimit());
     }
 
     /** A redrive policy makes other tokens' receives enqueue into its target, so every queue that it names must be within reach. */
-    private static @Nullable Problem findRedriveProblem(Principal principal, String policy) {
-        if (policy.contains("\\") && !principal.canReach(Principal.ALL_QUEUES)) {
-            return createDenial(principal, "may not use JSON escapes in the label " + REDRIVE_POLICY_LABEL);
-        }
-        for (Matcher name = QUEUE_OF_ARN.matcher(policy); name.find(); ) {
-            Problem problem = findReachProblem(principal, "queue", name.group(1));
+    private static @Nullable Problem findRedriveProblem(Principal principal, Map<String, String> labels) {
+        if (principal.canReach(Principal.ALL_QUEUES)) return null;
+        List<String> targets = SqsQueues.findRedriveTargets(labels);
+        if (targets == null)
+            return createDenial(principal, "may not use JSON escapes in the label " + SqsQueues.REDRIVE_POLICY_LABEL);
+        for (String target : targets) {
+            Problem problem = findReachProblem(principal, "queue", target);
             if (problem != null) return problem;
         }
         return null;

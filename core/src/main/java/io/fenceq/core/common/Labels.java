@@ -1,6 +1,7 @@
 package io.fenceq.core.common;
 
 import com.google.common.base.Utf8;
+import io.fenceq.protocol.SqsQueues;
 import io.fenceq.core.proto.QueueDescriptor;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** The limits on a queue's labels, which apply to a request and to the result of an update. */
 public final class Labels {
     public static final int MAX_COUNT = 128;
-    public static final String REDRIVE_POLICY_LABEL = "sqs:attribute:RedrivePolicy";
     private static final int MAX_BYTES = 32 << 10;
 
     private Labels() {}
@@ -22,7 +22,7 @@ public final class Labels {
     public static QueueDescriptor createPartitionCopy(QueueDescriptor queue) {
         return queue.toBuilder()
                 .clearLabels()
-                .setHasRedrivePolicy(queue.containsLabels(REDRIVE_POLICY_LABEL))
+                .setHasRedrivePolicy(SqsQueues.hasRedrivePolicy(queue.getLabelsMap()))
                 .build();
     }
 

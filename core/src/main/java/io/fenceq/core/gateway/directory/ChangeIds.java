@@ -3,20 +3,16 @@ package io.fenceq.core.gateway.directory;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.fenceq.protocol.SqsQueues;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.Request;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Derives the IDs of a change's subrequests from its request ID, so that every gateway gives every copy the same IDs. */
 public final class ChangeIds {
     public static final int ID_BYTES = 16;
-
-    /** The SQS adapter puts the time of each try into these labels. */
-    private static final Set<String> TIMESTAMP_LABELS =
-            Set.of("sqs:attribute:CreatedTimestamp", "sqs:attribute:LastModifiedTimestamp");
 
     private ChangeIds() {}
 
@@ -46,7 +42,7 @@ public final class ChangeIds {
         labels.putAll(change.getUpdateQueue().getLabelsMap());
         labels.forEach((name, value) -> {
             putText(exactHasher, name);
-            putText(exactHasher, TIMESTAMP_LABELS.contains(name) ? "" : value);
+            putText(exactHasher, SqsQueues.isTimestampLabel(name) ? "" : value);
         });
         return ShardRequest.newBuilder().setChangeId(changeId).setExactChangeId(finishDigest(exactHasher));
     }

@@ -6,7 +6,7 @@ import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.common.StepKey;
-import io.fenceq.core.common.TaskHeaders;
+import io.fenceq.protocol.TaskHeaders;
 import io.fenceq.core.ratelimit.TokenBucket;
 import io.fenceq.protocol.TaskStates;
 import io.fenceq.protocol.v1.ErrorCode;

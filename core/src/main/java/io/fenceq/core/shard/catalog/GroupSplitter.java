@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.catalog;
 
+import io.fenceq.protocol.SqsQueues;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.proto.GroupRecord;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of one {@link GroupOperation} that raises a partition count. */
 final class GroupSplitter {
-    /** The SQS API names a queue's group after the queue, and deduplicates each message. */
-    private static final String SQS_NAME_SUFFIX = ".fifo";
-
     private final RequestOperation operation;
     private final UpdateGroupRequest update;
     /** The group whose row of {@link RowKeys#GROUP_DEDUPLICATION} has been read, or 0. */
@@ -53,7 +51,7 @@ final class GroupSplitter {
             return false;
         }
         // A release before 0.5.0, whose groups lack filtered keys, did not record its windows.
-        if (!hasDeduplication && group.getHasFilteredKeys() && !group.getName().endsWith(SQS_NAME_SUFFIX)) return true;
+        if (!hasDeduplication && group.getHasFilteredKeys() && !SqsQueues.mayDeduplicateMessages(group.getName())) return true;
         operation.failAfterCommit(
                 ErrorCode.QUEUE_CONFLICT,
                 "any deduplication IDs of group=" + group.getName()

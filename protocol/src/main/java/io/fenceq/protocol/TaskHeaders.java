@@ -1,4 +1,4 @@
-package io.fenceq.core.common;
+package io.fenceq.protocol;
 
 import com.google.common.base.Utf8;
 import java.util.List;

@@ -45,7 +45,7 @@ final class RestoreCheck {
         });
         connection.whenCompleteAsync(
                 (store, failure) -> {
-                    if (failure == null) readMarker(store, NO_TENURE);
+                    if (failure == null) readFormat(store, NO_TENURE);
                     else result.completeExceptionally(failure);
                 },
                 storeThread);
@@ -53,7 +53,7 @@ final class RestoreCheck {
     }
 
     /** {@code fencedTenureEpoch} is the tenure whose read has just been fenced, as when another broker starts. */
-    private void readMarker(Store store, long fencedTenureEpoch) {
+    private void readFormat(Store store, long fencedTenureEpoch) {
         if (format.isDone()) {
             result.complete(store);
             return;
@@ -70,10 +70,10 @@ final class RestoreCheck {
                     location.slot(),
                     lease.tenureEpoch(),
                     lease.lastSequence(),
-                    List.of(RestoredRows.createMarkerKey()));
+                    List.of(RestoredRows.createFormatKey()));
             store.read(location.group(), List.of(read), rows -> {
-                if (rows.get(0) instanceof ReadResult.Values row) checkMarker(store, row);
-                else if (rows.get(0) instanceof ReadResult.Fenced) readMarker(store, lease.tenureEpoch());
+                if (rows.get(0) instanceof ReadResult.Values row) checkFormat(store, row);
+                else if (rows.get(0) instanceof ReadResult.Fenced) readFormat(store, lease.tenureEpoch());
                 else startWithoutAnswer(store);
             });
         });
@@ -83,10 +83,10 @@ final class RestoreCheck {
         if (result.isCompletedExceptionally()) return;
         result.complete(store);
         if (!format.isDone())
-            storeThread.schedule(() -> readMarker(store, NO_TENURE), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            storeThread.schedule(() -> readFormat(store, NO_TENURE), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    private void checkMarker(Store store, ReadResult.Values row) {
+    private void checkFormat(Store store, ReadResult.Values row) {
         byte[] value = row.values().get(0);
         FormatRecord record =
                 value == null ? RestoredRows.NEW_FORMAT : RowValues.parseValue(FormatRecord.parser(), value);

@@ -45,6 +45,10 @@ public final class SqsQueues {
         String policy = labels.getOrDefault(REDRIVE_POLICY_LABEL, "");
         return policy.contains("\\")
                 ? null
-                : QUEUE_OF_ARN.matcher(policy).results().map(name -> name.group(1)).toList();
+                : QUEUE_OF_ARN
+                        .matcher(policy)
+                        .results()
+                        .map(name -> name.group(1))
+                        .toList();
     }
 }

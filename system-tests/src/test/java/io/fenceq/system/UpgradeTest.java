@@ -262,7 +262,7 @@ class UpgradeTest {
         assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
         try (var writer = new BlockingWriter(eventLoop -> completedFuture(cluster.connect(eventLoop)))) {
             for (int shard = 0; shard < shardCount; shard++) {
-                assertEquals(1, writer.readLease(shard).lastSequence(), "the marker must be the only commit");
+                assertEquals(1, writer.readLease(shard).lastSequence(), "the format row must be the only commit");
             }
         }
     }

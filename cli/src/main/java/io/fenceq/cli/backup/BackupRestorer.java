@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Writes a backup into an empty {@link Store} of any kind. Until the end, each shard has a marker that stops brokers. */
+/** Writes a backup into an empty {@link Store} of any kind. Until the end, each shard has a format row that stops brokers. */
 public final class BackupRestorer implements BackupReader.Visitor {
     public interface StoreConnector {
         /** {@code shardCount} applies if connecting creates the cluster, or finds a database with one unused shard. */
@@ -121,6 +121,6 @@ public final class BackupRestorer implements BackupReader.Visitor {
     }
 
     private WriteOperation createFinalCommit(int shard) {
-        return tenures.createCommit(shard, epoch, shardTimesMillis[shard], RestoredRows.createEndMarker());
+        return tenures.createCommit(shard, epoch, shardTimesMillis[shard], RestoredRows.createFinishedFormatRow());
     }
 }

@@ -63,7 +63,7 @@ final class ShardTenures {
     }
 
     static ReadOperation createFormatRead(int shard, long tenureEpoch, long minSequence) {
-        return new ReadOperation.Get(shard, tenureEpoch, minSequence, List.of(RestoredRows.createMarkerKey()));
+        return new ReadOperation.Get(shard, tenureEpoch, minSequence, List.of(RestoredRows.createFormatKey()));
     }
 
     static Optional<FormatRecord> parseFormat(ReadResult.Values row) {
@@ -72,8 +72,8 @@ final class ShardTenures {
     }
 
     /**
-     * Acquires the shards, and gives each the marker that stops brokers. Throws, and changes nothing, unless each is unused or
-     * holds only the marker of an earlier restore.
+     * Acquires the shards, and gives each a format row that stops brokers. Throws, and changes nothing, unless each is unused or
+     * holds only that row of an earlier restore.
      */
     void markEmptyStore() throws IOException, InterruptedException {
         checkEmpty(leases.stream()
@@ -87,12 +87,13 @@ final class ShardTenures {
                         || formats.get(shard).filter(RestoredRows::isUnfinished).isPresent()));
         long[] checkedSequences = lastSequences.clone();
         acquireShards();
-        List<WriteOperation> markers = new ArrayList<>();
+        List<WriteOperation> firstCommits = new ArrayList<>();
         for (int shard = 0; shard < leases.size(); shard++) {
             if (lastSequences[shard] != checkedSequences[shard]) throw createConflictError(leases.get(shard));
-            if (lastSequences[shard] == 0) markers.add(createCommit(shard, 0, RestoredRows.createStartMarker()));
+            if (lastSequences[shard] == 0)
+                firstCommits.add(createCommit(shard, 0, RestoredRows.createUnfinishedFormatRow()));
         }
-        applyOperations(markers);
+        applyOperations(firstCommits);
     }
 
     /** Fails if a shard has been acquired since its lease was read. Shard 0 goes first, so the loser of a race takes no other. */
@@ -122,7 +123,7 @@ final class ShardTenures {
         lastSequences[shard] = DataLossWriter.pauseQueues(writer, shard, leases.get(shard), lastSequences[shard]);
     }
 
-    /** Applies one commit per shard, which ends its marker. That of shard 0 goes last, because a starting broker reads only that one. */
+    /** Applies one commit per shard, which finishes its format row. That of shard 0 goes last, because a starting broker reads only that one. */
     void finishShards(List<WriteOperation> commitsByShard) throws IOException, InterruptedException {
         applyOperations(commitsByShard.subList(1, commitsByShard.size()));
         applyOperations(commitsByShard.subList(0, 1));

@@ -242,14 +242,14 @@ final class Standby {
     }
 
     private static boolean isFormatKey(byte[] key) {
-        return key.length == 1 && Arrays.equals(key, RestoredRows.createMarkerKey());
+        return key.length == 1 && Arrays.equals(key, RestoredRows.createFormatKey());
     }
 
     private static FormatRecord parseFormat(byte[] value) {
         return RowValues.parseValue(FormatRecord.parser(), value);
     }
 
-    /** Keeps the source's format row in {@code record}, because the standby's own is the marker that stops brokers. */
+    /** Keeps the source's format row in {@code record}, because the standby's own stops brokers. */
     private record RowCopier(StandbyRecord.Builder record, Mutations.Builder rows) implements Mutations.Visitor {
         @Override
         public void put(byte[] key, byte[] value, long expiresAtMillis) {

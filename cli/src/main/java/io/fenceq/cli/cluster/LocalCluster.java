@@ -95,7 +95,7 @@ public final class LocalCluster implements AutoCloseable {
         Path dataDirectory = options.dataDirectory();
         Optional<ClusterFile> existing = ClusterFile.readFrom(dataDirectory);
         if (existing.isPresent()) ExistingCluster.checkRestart(existing.get(), options);
-        if (backup == null) RestoreMarker.checkFileIsAbsent(dataDirectory);
+        if (backup == null) UnfinishedRestoreFile.checkFileIsAbsent(dataDirectory);
         try {
             DurableFiles.createDirectories(dataDirectory);
         } catch (IOException e) {
@@ -105,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
         int shardCount =
                 isInitialized ? ExistingCluster.getShardCount(existing.get()) : StoreNodeOptions.DEFAULT_SHARD_COUNT;
         if (backup != null && !isInitialized && options.databaseUrl() == null) {
-            RestoreMarker.createFile(dataDirectory);
+            UnfinishedRestoreFile.createFile(dataDirectory);
             shardCount = backup.readShardCount();
         }
         List<ReplicaSet> sets =
@@ -254,7 +254,7 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         StoreLocation location = StoreLocation.parse(brokers.get(0).findOption("--store"), WriteTimeouts.NONE);
         BackupCommand.restoreBackup(backup, location, transportSecurity);
-        RestoreMarker.deleteFile(dataDirectory);
+        UnfinishedRestoreFile.deleteFile(dataDirectory);
         for (ClusterNode broker : brokers) launchNode(broker);
         writeClusterFile();
     }

@@ -6,10 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A file that exists from before the store nodes of a restore first start, until that restore has finished. */
-final class RestoreMarker {
+final class UnfinishedRestoreFile {
     private static final String FILE_NAME = "restore-unfinished";
 
-    private RestoreMarker() {}
+    private UnfinishedRestoreFile() {}
 
     static void createFile(Path dataDirectory) throws IOException {
         DurableFiles.replaceFile(dataDirectory.resolve(FILE_NAME), "");

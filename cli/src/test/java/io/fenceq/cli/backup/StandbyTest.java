@@ -166,7 +166,7 @@ final class StandbyTest {
 
         var failure = assertThrows(
                 IllegalArgumentException.class,
-                () -> RestoredRows.convertValue(RestoredRows.createMarkerKey(), format));
+                () -> RestoredRows.convertValue(RestoredRows.createFormatKey(), format));
         assertTrue(failure.getMessage().contains("is a standby"), failure::getMessage);
     }
 

@@ -1,17 +1,16 @@
 package io.fenceq.core.access;
 
-
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import io.fenceq.protocol.SqsQueues;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.proto.Caller;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.SqsQueues;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Permissions {
     private static final int MAX_QUOTED_CHARS = 255;
-
 
     private static final ImmutableSet<OperationCase> PREFIX_OPERATIONS = Sets.immutableEnumSet(
             OperationCase.LIST_QUEUES,

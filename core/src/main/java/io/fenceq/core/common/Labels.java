@@ -1,8 +1,8 @@
 package io.fenceq.core.common;
 
 import com.google.common.base.Utf8;
-import io.fenceq.protocol.SqsQueues;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.protocol.SqsQueues;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

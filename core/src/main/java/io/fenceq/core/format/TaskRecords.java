@@ -13,12 +13,12 @@ import java.io.IOException;
  * then any further fields with their tags.
  */
 public final class TaskRecords {
-    private static final byte PACKED_MARKER = 0;
+    private static final byte PACKED_PREFIX = 0;
 
     private TaskRecords() {}
 
     public static TaskRecord parseRecord(byte[] value) {
-        if (value[0] != PACKED_MARKER) return RowValues.parseValue(TaskRecord.parser(), value);
+        if (value[0] != PACKED_PREFIX) return RowValues.parseValue(TaskRecord.parser(), value);
         CodedInputStream input = CodedInputStream.newInstance(value, 1, value.length - 1);
         try {
             TaskRecord.Builder record = TaskRecord.newBuilder()
@@ -58,7 +58,7 @@ public final class TaskRecords {
             record.writeTo(output);
             return;
         }
-        output.writeRawByte(PACKED_MARKER);
+        output.writeRawByte(PACKED_PREFIX);
         output.writeRawVarint(record.taskId);
         output.writeRawFixed64(record.contentDigest);
         output.writeRawFixed32(record.enqueueCallId);

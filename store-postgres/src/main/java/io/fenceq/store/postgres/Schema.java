@@ -24,7 +24,7 @@ final class Schema {
     /** The SQLSTATE of a database that fenceq refuses to use. fenceq.check_durability raises it too. */
     private static final String REFUSED_STATE = "FQ001";
 
-    /** A restore of an unreadable file leaves a single shard, whose only commit is the restore's marker. */
+    /** A restore of an unreadable file leaves a single shard, whose only commit is the restore's unfinished format row. */
     private static final String ADD_SHARDS_TO_UNUSED_CLUSTER = """
             WITH resized AS (
               UPDATE fenceq.cluster SET shard_count = ?

@@ -74,7 +74,7 @@ public final class TaskKeyLoader {
         lastSequence = lease.lastSequence();
         keyLog = new RetiredKeyLog(lease.tenureEpoch(), SEGMENT_HASH_COUNT);
         // A broker stores the format version only with a shard's first commit.
-        if (lastSequence == 0) commitRows(RestoredRows.createEndMarker());
+        if (lastSequence == 0) commitRows(RestoredRows.createFinishedFormatRow());
     }
 
     /** Returns the number of rows, which is {@code keyCount} rounded up to fill every shard equally. */

@@ -1,10 +1,10 @@
 package io.fenceq.core.shard.catalog;
 
-import io.fenceq.protocol.SqsQueues;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.shard.RequestOperation;
+import io.fenceq.protocol.SqsQueues;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.UpdateGroupRequest;
 import io.fenceq.store.LeaseRecord;
@@ -51,7 +51,8 @@ final class GroupSplitter {
             return false;
         }
         // A release before 0.5.0, whose groups lack filtered keys, did not record its windows.
-        if (!hasDeduplication && group.getHasFilteredKeys() && !SqsQueues.mayDeduplicateMessages(group.getName())) return true;
+        if (!hasDeduplication && group.getHasFilteredKeys() && !SqsQueues.mayDeduplicateMessages(group.getName()))
+            return true;
         operation.failAfterCommit(
                 ErrorCode.QUEUE_CONFLICT,
                 "any deduplication IDs of group=" + group.getName()

@@ -31,11 +31,11 @@ public final class RestoredRows {
     private RestoredRows() {}
 
     /** Returns the first commit of each shard. */
-    public static Mutations createStartMarker() {
+    public static Mutations createUnfinishedFormatRow() {
         return createFormatRow(UNFINISHED_FORMAT_VERSION);
     }
 
-    public static byte[] createMarkerKey() {
+    public static byte[] createFormatKey() {
         return RowKeys.forTable(RowKeys.FORMAT);
     }
 
@@ -51,7 +51,7 @@ public final class RestoredRows {
     }
 
     public static void putFormat(Mutations.Builder mutations, FormatRecord format) {
-        mutations.put(createMarkerKey(), format.toByteArray(), Mutations.NEVER_EXPIRES);
+        mutations.put(createFormatKey(), format.toByteArray(), Mutations.NEVER_EXPIRES);
     }
 
     /** Returns the cluster ID that clients get from the store with {@code storeClusterId} and {@code format}. */
@@ -70,7 +70,7 @@ public final class RestoredRows {
     }
 
     /** Returns the last commit of each shard, which follows the rows of all shards. */
-    public static Mutations createEndMarker() {
+    public static Mutations createFinishedFormatRow() {
         return createFormatRow(RowKeys.FORMAT_VERSION);
     }
 

@@ -151,6 +151,23 @@ class PredecessorTest {
     }
 
     @Test
+    void discardedTaskIsAPredecessorOnlyOfItsOwnOrderingKey() {
+        String deduplication = "deduplication {id: 'id' window_millis: 10000}";
+        String enqueue = "enqueue_task {queue: 'q' payload: '' " + deduplication + " %s}";
+        broker.call(enqueue.formatted("task_key: 'original' ordering_key: 'other'"));
+        broker.call(enqueue.formatted("task_key: 'foreign' ordering_key: 'other'"));
+        broker.call(enqueue.formatted("task_key: 'unordered'"));
+        broker.call(formatEnqueue("charge", deduplication));
+        broker.restart();
+
+        broker.assertFails(PREDECESSOR_MISSING, formatEnqueue("refund", "after {task_key: 'foreign'}"));
+        broker.assertFails(PREDECESSOR_MISSING, formatEnqueue("refund", "after {task_key: 'unordered'}"));
+        assertFalse(broker.call(formatEnqueue("refund", AFTER_CHARGE))
+                .getEnqueueTask()
+                .getDuplicate());
+    }
+
+    @Test
     void predecessorThatARestoreLostIsMissingUntilItsReplay() {
         broker.enqueueTasks("q", "other", "earlier");
         List<WriteOperation> snapshot = broker.takeSnapshot();

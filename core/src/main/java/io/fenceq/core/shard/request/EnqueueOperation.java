@@ -89,6 +89,11 @@ final class EnqueueOperation extends RequestOperation {
                     : null;
         }
 
+        /** Returns no bytes if the task has no ordering key. */
+        ByteString encodeKeyRow() {
+            return keyRow == null ? ByteString.EMPTY : keyRow.toRowKey(RowKeys.KEY);
+        }
+
         boolean isNewTaskKey() {
             return !task.exists() && findDiscard(this) == null && !inherited.hasResponse();
         }
@@ -444,11 +449,7 @@ final class EnqueueOperation extends RequestOperation {
         DeduplicationRow alternate = item.alternateDeduplication;
         if (alternate != null
                 && isOpen(item, alternate)
-                && alternate
-                        .record
-                        .getKeyRow()
-                        .equals(item.keyRow == null ? ByteString.EMPTY : item.keyRow.toRowKey(RowKeys.KEY)))
-            return alternate;
+                && alternate.record.getKeyRow().equals(item.encodeKeyRow())) return alternate;
         return item.deduplication != null && isOpen(item, item.deduplication) ? item.deduplication : null;
     }
 
@@ -467,6 +468,7 @@ final class EnqueueOperation extends RequestOperation {
         DeduplicationRow discardedTaskKey = requireNonNull(item.discardedTaskKey);
         discardedTaskKey.recordDiscard(
                 item.task,
+                item.encodeKeyRow(),
                 window == null ? item.inherited.getWindow() : window.record,
                 item.contentDigest,
                 shard.lifecycle.getRetentionEndMillis(item.partition));

@@ -78,6 +78,8 @@ final class PredecessorCheck {
         }
         return discardedTaskKey != null
                 && discardedTaskKey.isWindowOpen()
+                && (!discardedTaskKey.record.hasKeyRow()
+                        || discardedTaskKey.record.getKeyRow().equals(keyRow.toRowKey(RowKeys.KEY)))
                 && matches(task, keyRow, discardedTaskKey.record.getContentDigest(), /* callId= */ 0);
     }
 

@@ -82,10 +82,14 @@ public final class DeduplicationRow extends Row {
 
     /** Makes repeats of a discarded task key get the same answer, even if {@code window} has ended or recurred. */
     public void recordDiscard(
-            TaskRow discarded, DeduplicationRecord window, long contentDigest, long retentionEndMillis) {
+            TaskRow discarded,
+            ByteString keyRow,
+            DeduplicationRecord window,
+            long contentDigest,
+            long retentionEndMillis) {
         loggedDigest = discarded.digest;
         replaceRecord(window.toBuilder()
-                .clearKeyRow()
+                .setKeyRow(keyRow)
                 .clearStoreDeadlineMillis()
                 .setContentDigest(contentDigest)
                 .setShardDeadlineMillis(retentionEndMillis)

@@ -198,7 +198,7 @@ public final class EncodedRequest {
         if (queue == null
                 || headerBytes > FieldChecks.MAX_HEADER_BYTES
                 || payloadLength == ABSENT
-                || payloadLength > RequestValidator.MAX_PAYLOAD_BYTES
+                || payloadLength > FieldChecks.MAX_PAYLOAD_BYTES
                 || !isKey(taskKeyOffset, taskKeyLength)
                 || hasStepPrefix()
                 || (orderingKeyLength != ABSENT && !isKey(orderingKeyOffset, orderingKeyLength))) return ABSENT;

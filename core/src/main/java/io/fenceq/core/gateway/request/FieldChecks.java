@@ -12,6 +12,7 @@ import io.fenceq.protocol.TaskStates;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.TaskState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
@@ -22,6 +23,11 @@ final class FieldChecks {
     private static final int MAX_SELECTORS = 1_000;
     static final int MAX_HEADERS = 64;
     static final int MAX_HEADER_BYTES = 64 << 10;
+    /** Independent of the clock. The owner, which can recognize a repeat, limits a new task's due time further. */
+    static final long MAX_DUE_MILLIS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+
+    static final int MAX_PAYLOAD_BYTES = 1 << 20;
+
     private static final int MAX_SHOWN_CODE_POINTS = 600;
     private static final long MIN_LEASE_MILLIS = 100;
     private static final long MAX_LEASE_MILLIS = Duration.ofHours(12).toMillis();

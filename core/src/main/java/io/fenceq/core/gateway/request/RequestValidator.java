@@ -1,8 +1,10 @@
 package io.fenceq.core.gateway.request;
 
 import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
+import static io.fenceq.core.gateway.request.FieldChecks.MAX_DUE_MILLIS;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_KEY_BYTES;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_NAME_LENGTH;
+import static io.fenceq.core.gateway.request.FieldChecks.MAX_PAYLOAD_BYTES;
 import static io.fenceq.core.gateway.request.FieldChecks.abbreviate;
 import static io.fenceq.core.gateway.request.FieldChecks.checkHeaders;
 import static io.fenceq.core.gateway.request.FieldChecks.checkKey;
@@ -15,7 +17,6 @@ import static io.fenceq.core.gateway.request.FieldChecks.checkName;
 import static io.fenceq.core.gateway.request.FieldChecks.checkNameRange;
 import static io.fenceq.core.gateway.request.FieldChecks.checkPageSize;
 import static io.fenceq.core.gateway.request.FieldChecks.checkRange;
-import static io.fenceq.core.gateway.request.FieldChecks.checkRate;
 import static io.fenceq.core.gateway.request.FieldChecks.checkSelectors;
 import static io.fenceq.core.gateway.request.FieldChecks.checkSize;
 import static io.fenceq.core.gateway.request.FieldChecks.checkTaskKeys;
@@ -27,14 +28,11 @@ import com.google.common.base.Utf8;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.Paging;
-import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.HistoryRows;
-import io.fenceq.core.format.Priorities;
 import io.fenceq.core.format.SignalRecords;
 import io.fenceq.core.monitoring.ActivityHistory;
-import io.fenceq.core.ratelimit.LeaseLedger;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
@@ -48,18 +46,10 @@ import io.fenceq.protocol.v1.ListEventsRequest;
 import io.fenceq.protocol.v1.ListKeyHistoryRequest;
 import io.fenceq.protocol.v1.NextStep;
 import io.fenceq.protocol.v1.Problem;
-import io.fenceq.protocol.v1.QueueSettings;
-import io.fenceq.protocol.v1.RepairAction;
-import io.fenceq.protocol.v1.RepairTaskRequest;
-import io.fenceq.protocol.v1.RepairTasksRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.SendSignalRequest;
-import io.fenceq.protocol.v1.SetRateLimitRequest;
 import io.fenceq.protocol.v1.Subscription;
-import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.UpdateGroupRequest;
-import java.time.Duration;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every field of a client's request against the API's limits. Nothing behind it sees an invalid request. */
@@ -67,21 +57,12 @@ public final class RequestValidator {
     public static final long MAX_HEARTBEAT_MILLIS = 10_000;
     public static final int MAX_HEADER_BYTES = FieldChecks.MAX_HEADER_BYTES;
 
-    static final int MAX_PAYLOAD_BYTES = 1 << 20;
     private static final int MAX_MESSAGE_BYTES = 64 << 10;
     private static final int MAX_RESULT_BYTES = 4 << 10;
-    /** Independent of the clock. The owner, which can recognize a repeat, limits a new task's due time further. */
-    private static final long MAX_DUE_MILLIS =
-            Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
 
     private static final long MIN_EVENT_RETENTION_MILLIS = 1_000;
     private static final int MAX_EVENTS_PER_PAGE = 10_000;
     private static final int MAX_CURSOR_BYTES = 1 << 20;
-
-    /** Longer than a gateway retries an enqueue, so that its retries cannot create a second task. */
-    private static final long MIN_RETENTION_MILLIS = 10_000;
-
-    private static final long MAX_RETENTION_MILLIS = Duration.ofDays(36_500).toMillis();
 
     private final Context context;
 
@@ -188,7 +169,7 @@ public final class RequestValidator {
             case DELETE_QUEUE -> checkName("queue", request.getDeleteQueue().getQueue());
             case UPDATE_QUEUE -> {
                 checkName("queue", request.getUpdateQueue().getQueue());
-                checkSettings(request.getUpdateQueue().getSettings());
+                SettingsChecks.checkSettings(request.getUpdateQueue().getSettings());
                 checkLabels(request.getUpdateQueue().getLabelsMap());
                 checkRange(
                         "the number of removedLabels",
@@ -204,7 +185,7 @@ public final class RequestValidator {
             case GET_GROUP -> checkName("group", request.getGetGroup().getGroup());
             case LIST_EVENTS -> checkEventListing(request.getListEvents());
             case UPDATE_GROUP -> checkGroupUpdate(request.getUpdateGroup());
-            case SET_RATE_LIMIT -> checkSharedLimit(request.getSetRateLimit());
+            case SET_RATE_LIMIT -> SettingsChecks.checkSharedLimit(request.getSetRateLimit());
             case GET_RATE_LIMIT ->
                 checkName("rateLimit", request.getGetRateLimit().getRateLimit());
             case DELETE_RATE_LIMIT ->
@@ -261,8 +242,8 @@ public final class RequestValidator {
                 if (!update.hasPaused()) throw new InvalidRequestException("paused is required");
             }
             case LIST_KEY_HISTORY -> checkHistoryQuery(request.getListKeyHistory());
-            case REPAIR_TASK -> checkRepair(request.getRepairTask());
-            case REPAIR_TASKS -> checkBulkRepair(request.getRepairTasks());
+            case REPAIR_TASK -> RepairChecks.checkRepair(request.getRepairTask());
+            case REPAIR_TASKS -> RepairChecks.checkBulkRepair(request.getRepairTasks());
             case OPERATION_NOT_SET -> throw new InvalidRequestException("the request has no operation");
         }
     }
@@ -310,13 +291,6 @@ public final class RequestValidator {
             throw new InvalidRequestException("after.taskKey=" + task.getTaskKey() + " names the task itself");
     }
 
-    private void checkRescheduling(RepairAction action, boolean hasScheduleAt, long scheduleAt) {
-        if (hasScheduleAt != (action == RepairAction.RESCHEDULE)) {
-            throw new InvalidRequestException("scheduleAt is required with, and only with, action=reschedule");
-        }
-        if (hasScheduleAt) checkRange("scheduleAt", scheduleAt, 1, MAX_DUE_MILLIS);
-    }
-
     private static void checkNextStep(NextStep step) {
         checkName("nextStep.queue", step.getQueue());
         if (!step.hasPayload()) throw new InvalidRequestException("nextStep.payload is required");
@@ -351,36 +325,8 @@ public final class RequestValidator {
         }
         checkName("orderingGroup", creation.getOrderingGroup());
         if (creation.hasPartitionCount()) checkPartitionCount(creation.getPartitionCount());
-        checkSettings(creation.getSettings());
+        SettingsChecks.checkSettings(creation.getSettings());
         checkLabels(creation.getLabelsMap());
-    }
-
-    private static void checkSharedLimit(SetRateLimitRequest update) {
-        checkName("rateLimit", update.getRateLimit());
-        if (!update.hasMaxDispatchPerSecond() && !update.hasMaxLeased())
-            throw new InvalidRequestException("maxDispatchPerSecond or maxLeased is required");
-        if (update.getMaxDispatchPerSecond() != 0) checkRate(update.getMaxDispatchPerSecond());
-        checkMaxLeased(update.getMaxLeased());
-    }
-
-    private static void checkMaxLeased(int maxLeased) {
-        checkRange("maxLeased", Integer.toUnsignedLong(maxLeased), 0, LeaseLedger.MAX_LEASED);
-    }
-
-    private static void checkSettings(QueueSettings settings) {
-        if (settings.hasLeaseMillis()) checkLease(settings.getLeaseMillis());
-        checkRange("maxAttempts", Integer.toUnsignedLong(settings.getMaxAttempts()), 0, Integer.MAX_VALUE);
-        checkRange("retryInitialMillis", settings.getRetryInitialMillis(), 0, MAX_DELAY_MILLIS);
-        checkRange("retryMaxMillis", settings.getRetryMaxMillis(), 0, MAX_DELAY_MILLIS);
-        checkRange("sharedDelayMillis", settings.getSharedDelayMillis(), 0, MAX_DELAY_MILLIS);
-        long retentionMillis = settings.getTaskKeyRetentionMillis();
-        if (settings.hasTaskKeyRetentionMillis() && retentionMillis != QueueDefaults.RETAIN_FOREVER) {
-            checkRange("taskKeyRetentionMillis", retentionMillis, MIN_RETENTION_MILLIS, MAX_RETENTION_MILLIS);
-        }
-        checkRange("priority", Integer.toUnsignedLong(settings.getPriority()), 0, Priorities.MAX_PRIORITY);
-        checkMaxLeased(settings.getMaxLeased());
-        if (settings.getMaxDispatchPerSecond() != 0) checkRate(settings.getMaxDispatchPerSecond());
-        if (!settings.getRateLimit().isEmpty()) checkName("rateLimit", settings.getRateLimit());
     }
 
     private void checkPartitionCount(int partitionCount) {
@@ -425,56 +371,6 @@ public final class RequestValidator {
         if (poll.hasLeaseMillis()) checkLease(poll.getLeaseMillis());
         checkLength("workerId", poll.getWorkerId(), MAX_NAME_LENGTH);
         checkLength("requestId", poll.getRequestId(), MAX_KEY_BYTES);
-    }
-
-    private void checkRepair(RepairTaskRequest repair) {
-        checkRescheduling(repair.getAction(), repair.hasScheduleAt(), repair.getScheduleAt());
-        checkTaskKeys(repair.getQueue(), repair.getTaskKey(), repair.hasOrderingKey(), repair.getOrderingKey());
-        checkAction(repair.getAction(), repair.getSuccessors(), repair.getReason());
-        if (repair.hasPayload() && repair.getAction() != RepairAction.RETRY)
-            throw new InvalidRequestException("payload requires action=retry");
-        checkSize("payload", repair.getPayload().size(), MAX_PAYLOAD_BYTES);
-        if ((repair.hasExpectedSuccessorCount() || repair.hasMaxSuccessorId())
-                && repair.getSuccessors() != SuccessorAction.CANCEL_SUCCESSORS) {
-            throw new InvalidRequestException(
-                    "expectedSuccessorCount and maxSuccessorId require successors=cancelSuccessors");
-        }
-    }
-
-    private void checkBulkRepair(RepairTasksRequest repair) {
-        checkRescheduling(repair.getAction(), repair.hasScheduleAt(), repair.getScheduleAt());
-        checkName("queue", repair.getQueue());
-        checkAction(repair.getAction(), repair.getSuccessors(), repair.getReason());
-        if (repair.getAllStates()) checkPurge(repair);
-        else checkListedState(repair.getState());
-        if (repair.hasOrderingKey()) checkKey("orderingKey", repair.getOrderingKey());
-        checkLength("errorContains", repair.getErrorContains(), MAX_KEY_BYTES);
-        checkPageSize(repair.hasPageSize(), repair.getPageSize());
-        checkLength("pageToken", repair.getPageToken(), MAX_NAME_LENGTH);
-        checkLength("requestId", repair.getRequestId(), MAX_KEY_BYTES);
-    }
-
-    private static void checkPurge(RepairTasksRequest repair) {
-        if (repair.getSuccessors() != SuccessorAction.RELEASE_SUCCESSORS
-                || repair.getStateValue() != 0
-                || repair.hasOrderingKey()
-                || repair.getDryRun()
-                || !repair.getErrorContains().isEmpty()) {
-            throw new InvalidRequestException("allStates requires action=cancel and successors=releaseSuccessors,"
-                    + " and excludes state, orderingKey, errorContains and dryRun");
-        }
-    }
-
-    private static void checkAction(RepairAction action, SuccessorAction successors, String reason) {
-        if (action == RepairAction.REPAIR_ACTION_UNSPECIFIED || action == RepairAction.UNRECOGNIZED) {
-            throw new InvalidRequestException("action is required: retry, cancel, redrive, reschedule or runNow");
-        }
-        boolean hasChoice = successors != SuccessorAction.SUCCESSOR_ACTION_UNSPECIFIED;
-        if (successors == SuccessorAction.UNRECOGNIZED || hasChoice != (action == RepairAction.CANCEL)) {
-            throw new InvalidRequestException(
-                    "successors (releaseSuccessors or cancelSuccessors) is required with, and only with, action=cancel");
-        }
-        checkLength("reason", reason, MAX_KEY_BYTES);
     }
 
     private void checkReceipt(String text) {

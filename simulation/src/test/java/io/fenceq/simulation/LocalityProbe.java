@@ -1,4 +1,6 @@
 package io.fenceq.simulation;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.CombinedTask;
 
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
@@ -142,7 +144,8 @@ final class LocalityProbe {
         commit.mutations().forEach(new Mutations.Visitor() {
             @Override
             public void put(byte[] key, byte[] value, long expiresAtMillis) {
-                if (key[0] == RowKeys.STATE_INDEX + TaskState.READY_VALUE) counts.secondCommitCount++;
+                if (key[0] == RowKeys.STATE_INDEX + TaskState.READY_VALUE
+ || (key[0] == RowKeys.COMBINED_TASK && RowValues.parseValue(CombinedTask.parser(), value).getRecord().getState() == TaskState.READY)) counts.secondCommitCount++;
                 changedTables.add(key[0]);
             }
 

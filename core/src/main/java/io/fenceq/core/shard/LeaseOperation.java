@@ -122,7 +122,6 @@ final class LeaseOperation extends Operation implements PendingLease {
         task.gatewayId = grant.getGatewayId();
         shard.lifecycle.startAttempt(task, grant.getPull());
         if (permit != null) permit.recordLeaseStart();
-        shard.combinedTasks.combineIfEligible(task);
         TaskViews.writeLeasedTask(shard, task, task.record.leaseMillis, shard.tenure.beginOutput());
         shard.tenure.sendAfterCommit(new PendingHandOut(shard, task, partition, pointer, grant, permit));
     }

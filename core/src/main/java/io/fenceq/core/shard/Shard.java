@@ -70,11 +70,11 @@ public final class Shard {
         tenure = new Tenure(context, resources.pipelines, location, lease, new TenureListener());
         reader = new ShardReader(resources.pipelines, tenure);
         storage = new ShardStorage(context, resources.storage, tenure, reader, this::countUnretiredTasks);
-        combinedTasks = new CombinedTasks(storage);
+        combinedTasks = new CombinedTasks(storage, task -> getPartition(task).countTasks(TaskState.LEASED) > 0);
         dataLoss = new DataLossRow(storage);
         splits = new Splits(storage, resources.ancestorFilters);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
-        operations = new OperationScheduler(storage, partitions, resources.getOperationMemory(location.group()));
+        operations = new OperationScheduler(storage, partitions, combinedTasks, resources.getOperationMemory(location.group()));
         feeds = new Feeds(storage, partitions);
         lifecycle = new TaskLifecycle(
                 storage,
@@ -245,6 +245,7 @@ public final class Shard {
         isClosed = true;
         reader.close();
         storage.filters.close();
+        combinedTasks.close();
         storage.rows.close();
         operations.close();
         storage.waiters.close();

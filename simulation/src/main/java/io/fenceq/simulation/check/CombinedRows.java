@@ -1,4 +1,11 @@
 package io.fenceq.simulation.check;
+import io.fenceq.core.proto.PriorityCount;
+import java.util.TreeMap;
+import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.Collections;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
@@ -11,89 +18,135 @@ import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
-/** Presents each combined row of one shard as the ordinary rows that it stands for, so that the other checks apply to it. */
+/** Presents the combined rows of one shard as the ordinary rows that they stand for, so that the other checks apply to them. */
 final class CombinedRows {
-    private final Map<ByteString, Map<ByteString, ByteString>> impliedRowsByKey = new HashMap<>();
+    private final Map<ByteString, CombinedTask> tasksByCombinedKey = new HashMap<>();
+    private final SetMultimap<ByteString, CombinedTask> tasksByKeyRow = LinkedHashMultimap.create();
+
+    /** The rows of tasks, bodies and indexes for which a combined row stands. */
     private final Set<ByteString> impliedKeys = new HashSet<>();
+
+    private final Set<ByteString> storedKeyRows = new HashSet<>();
 
     void expandCommit(CommittedShard shard, Mutations mutations, Mutations.Visitor visitor) {
         Set<ByteString> missingTaskRows = new HashSet<>();
+        Set<ByteString> changedKeyRows = new LinkedHashSet<>();
         mutations.forEach(new Mutations.Visitor() {
             @Override
-            public void put(byte[] key, byte[] value, long expiresAtMillis) {}
+            public void put(byte[] key, byte[] value, long expiresAtMillis) {
+                if (key[0] == RowKeys.COMBINED_TASK && tasksByCombinedKey.containsKey(ByteString.copyFrom(key)))
+                    delete(key);
+            }
 
             @Override
             public void delete(byte[] key) {
                 if (key[0] != RowKeys.COMBINED_TASK) return;
-                Map<ByteString, ByteString> rows = impliedRowsByKey.remove(ByteString.copyFrom(key));
-                checkInvariant(rows != null, "shard=%s deleted an absent combined row", shard.id);
-                for (ByteString impliedKey : requireNonNull(rows).keySet()) {
+                CombinedTask task = tasksByCombinedKey.remove(ByteString.copyFrom(key));
+                checkInvariant(task != null, "shard=%s deleted an absent combined row", shard.id);
+                for (ByteString impliedKey : expandTask(requireNonNull(task)).keySet()) {
                     impliedKeys.remove(impliedKey);
                     if (impliedKey.byteAt(0) == RowKeys.TASK) missingTaskRows.add(impliedKey);
                     else visitor.delete(impliedKey.toByteArray());
                 }
+                ByteString keyRow = task.getRecord().getKeyRow();
+                if (tasksByKeyRow.remove(keyRow, task)) changedKeyRows.add(keyRow);
             }
         });
         mutations.forEach(new Mutations.Visitor() {
             @Override
             public void put(byte[] key, byte[] value, long expiresAtMillis) {
+                ByteString rowKey = ByteString.copyFrom(key);
                 if (key[0] == RowKeys.COMBINED_TASK) {
                     checkInvariant(expiresAtMillis == Mutations.NEVER_EXPIRES, "a combined row expires");
-                    addCombinedRow(shard, key, CommittedState.parse(CombinedTask.parser(), value), visitor);
+                    CombinedTask task = CommittedState.parse(CombinedTask.parser(), value);
+                    addCombinedRow(shard, rowKey, task, visitor);
+                    missingTaskRows.remove(task.getTaskRow());
+                    ByteString keyRow = task.getRecord().getKeyRow();
+                    if (!keyRow.isEmpty() && tasksByKeyRow.put(keyRow, task)) changedKeyRows.add(keyRow);
                     return;
                 }
-                checkIsNotImplied(shard, ByteString.copyFrom(key));
-                missingTaskRows.remove(ByteString.copyFrom(key));
+                checkIsNotImplied(shard, rowKey);
+                missingTaskRows.remove(rowKey);
+                if (key[0] == RowKeys.KEY) storedKeyRows.add(rowKey);
                 visitor.put(key, value, expiresAtMillis);
             }
 
             @Override
             public void delete(byte[] key) {
                 if (key[0] == RowKeys.COMBINED_TASK) return;
-                checkIsNotImplied(shard, ByteString.copyFrom(key));
-                visitor.delete(key);
+                ByteString rowKey = ByteString.copyFrom(key);
+                checkIsNotImplied(shard, rowKey);
+                if (key[0] == RowKeys.KEY) {
+                    storedKeyRows.remove(rowKey);
+                    changedKeyRows.add(rowKey);
+                } else {
+                    visitor.delete(key);
+                }
             }
         });
         checkInvariant(missingTaskRows.isEmpty(), "shard=%s deleted a combined row without its task's row", shard.id);
+        changedKeyRows.removeAll(storedKeyRows);
+        for (ByteString keyRow : changedKeyRows) {
+            Set<CombinedTask> tasks = tasksByKeyRow.get(keyRow);
+            if (tasks.isEmpty()) visitor.delete(keyRow.toByteArray());
+            else visitor.put(keyRow.toByteArray(), deriveKey(tasks).toByteArray(), Mutations.NEVER_EXPIRES);
+        }
     }
 
-    private void addCombinedRow(CommittedShard shard, byte[] key, CombinedTask task, Mutations.Visitor visitor) {
+    private void addCombinedRow(CommittedShard shard, ByteString key, CombinedTask task, Mutations.Visitor visitor) {
         TaskRecord record = task.getRecord();
-        checkInvariant(
-                record.getState() == TaskState.LEASED
-                        && Arrays.equals(
-                                key, createKey(RowKeys.COMBINED_TASK, record).toByteArray()),
-                "a combined row has the record %s",
-                record);
-        Map<ByteString, ByteString> rows = new LinkedHashMap<>();
-        rows.put(task.getTaskRow(), record.toByteString());
-        rows.put(createKey(RowKeys.BODY, record), task.getBody());
-        rows.put(
-                createKey(RowKeys.getStateTable(TaskState.LEASED), record),
-                TaskPointer.newBuilder().setTaskRow(task.getTaskRow()).build().toByteString());
-        if (!record.getKeyRow().isEmpty()) {
-            var keyRecord =
-                    KeyRecord.newBuilder().setCurrentTaskRow(task.getTaskRow()).setCurrentTaskId(record.getTaskId());
-            rows.put(record.getKeyRow(), keyRecord.build().toByteString());
-        }
-        rows.forEach((impliedKey, value) -> {
+        checkInvariant(key.equals(createKey(RowKeys.COMBINED_TASK, record)), "a combined row has the record %s", record);
+        expandTask(task).forEach((impliedKey, value) -> {
             checkIsNotImplied(shard, impliedKey);
             checkInvariant(
-                    !shard.keysByRow.containsKey(impliedKey) && !shard.derivedRows.containsKey(impliedKey),
+                    !shard.derivedRows.containsKey(impliedKey),
                     "a row of table %s exists beside the combined row of %s",
                     impliedKey.byteAt(0),
                     record);
             impliedKeys.add(impliedKey);
             visitor.put(impliedKey.toByteArray(), value.toByteArray(), Mutations.NEVER_EXPIRES);
         });
-        impliedRowsByKey.put(ByteString.copyFrom(key), rows);
+        tasksByCombinedKey.put(key, task);
+    }
+
+    private static Map<ByteString, ByteString> expandTask(CombinedTask task) {
+        TaskRecord record = task.getRecord();
+        checkInvariant(
+                record.getState() == TaskState.LEASED || record.getState() == TaskState.READY || record.getIsSuccessor(),
+                "a combined row has the record %s",
+                record);
+        ByteString pointer =
+                TaskPointer.newBuilder().setTaskRow(task.getTaskRow()).build().toByteString();
+        Map<ByteString, ByteString> rows = new LinkedHashMap<>();
+        rows.put(task.getTaskRow(), record.toByteString());
+        rows.put(createKey(RowKeys.BODY, record), task.getBody());
+        rows.put(createKey(RowKeys.getStateTable(record.getState()), record), pointer);
+        if (record.getIsSuccessor())
+            rows.put(ByteString.copyFrom(RowKeys.forSuccessor(record.getKeyRow(), record.getTaskId())), pointer);
+        return rows;
+    }
+
+    /** Returns the record of an ordering key that has no row, and therefore no task but {@code tasks}. */
+    private static KeyRecord deriveKey(Set<CombinedTask> tasks) {
+        CombinedTask first = Collections.min(
+                tasks, Comparator.comparingLong(task -> task.getRecord().getTaskId()));
+        Map<Integer, Long> countsByPriority = new TreeMap<>();
+        for (CombinedTask task : tasks) countsByPriority.merge(task.getRecord().getSuccessorPriority(), 1L, Long::sum);
+        countsByPriority.remove(0);
+        var key = KeyRecord.newBuilder();
+        countsByPriority.forEach((priority, count) -> key.addSuccessorPriorities(
+                PriorityCount.newBuilder().setPriority(priority).setTaskCount(count)));
+        return key
+                .setCurrentTaskRow(first.getTaskRow())
+                .setCurrentTaskId(first.getRecord().getTaskId())
+                .setSuccessorCount(tasks.size() - 1)
+                .build();
     }
 
     private void checkIsNotImplied(CommittedShard shard, ByteString key) {

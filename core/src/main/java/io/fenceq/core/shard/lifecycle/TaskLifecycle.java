@@ -1,4 +1,5 @@
 package io.fenceq.core.shard.lifecycle;
+import io.fenceq.core.shard.row.CombinedTasks;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -66,6 +67,7 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     private final ShardStorage storage;
     private final Partitions partitions;
+    private final CombinedTasks combinedTasks;
     private final DataLossRow dataLoss;
     private final Splits splits;
     private final ReplayMonitor replay;
@@ -85,6 +87,7 @@ public final class TaskLifecycle implements DeadlineHandler {
             LeaseBudget leaseBudget) {
         this.storage = storage;
         this.partitions = partitions;
+        combinedTasks = operations.combinedTasks;
         this.dataLoss = dataLoss;
         this.splits = splits;
         this.rowKeys = rowKeys;
@@ -104,7 +107,10 @@ public final class TaskLifecycle implements DeadlineHandler {
             TaskRow task, QueuePartition partition, NewTask newTask, long contentDigest, @Nullable RowDigest keyRow) {
         EnqueueTaskRequest options = newTask.options;
         task.body = newTask.body;
-        if (task.getState() != TaskState.TASK_STATE_UNSPECIFIED) task.record = new MutableTaskRecord();
+        if (task.getState() != TaskState.TASK_STATE_UNSPECIFIED) {
+            task.requireOwnRows();
+            task.record = new MutableTaskRecord();
+        }
         MutableTaskRecord record = task.record;
         record.queueId = partition.getQueueId();
         record.taskKey = newTask.taskKey;
@@ -124,6 +130,7 @@ public final class TaskLifecycle implements DeadlineHandler {
             setState(task, TaskState.SCHEDULED, options.getScheduleAt());
         } else {
             appendTask(task, toDeadline(options.getDelayMillis()));
+            combinedTasks.addTask(task, partition);
         }
         events.publishEvent(task, partition, TaskEvent.Type.ENQUEUED);
         storage.context.metrics.increment(Counter.ENQUEUED_TASKS);

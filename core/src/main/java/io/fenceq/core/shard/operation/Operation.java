@@ -244,6 +244,7 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
         if (scanResult == null
                 && requireMemory(valueBytes + Math.min(IndexPages.MAX_PAGE_BYTES, (long) maxRows * MAX_RECORD_BYTES))) {
             beginWait();
+            scheduler.combinedTasks.splitRange(fromKey, toKey);
             scheduler.storage.tenure.afterCommit(
                     () -> scheduler.storage.reader.scanRows(fromKey, toKey, maxRows, valueBytes, this::finishScan));
         }

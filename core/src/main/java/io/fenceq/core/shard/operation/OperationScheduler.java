@@ -1,4 +1,5 @@
 package io.fenceq.core.shard.operation;
+import io.fenceq.core.shard.row.CombinedTasks;
 
 import static io.fenceq.core.common.Context.SECOND;
 
@@ -17,6 +18,7 @@ public final class OperationScheduler {
 
     final ShardStorage storage;
     public final Partitions partitions;
+    public final CombinedTasks combinedTasks;
     final OperationMemory memory;
 
     // The operations that wait, oldest first.
@@ -24,9 +26,10 @@ public final class OperationScheduler {
     private final OperationOrder order = new OperationOrder();
     private final Timers.Timer readWaitTimer;
 
-    public OperationScheduler(ShardStorage storage, Partitions partitions, OperationMemory memory) {
+    public OperationScheduler(ShardStorage storage, Partitions partitions, CombinedTasks combinedTasks, OperationMemory memory) {
         this.storage = storage;
         this.partitions = partitions;
+        this.combinedTasks = combinedTasks;
         this.memory = memory;
         readWaitTimer = storage.context.timers.create(this::expireWaitingRequests);
     }

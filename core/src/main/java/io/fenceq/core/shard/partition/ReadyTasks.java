@@ -121,7 +121,7 @@ public final class ReadyTasks {
         long firstReadyNanos = getFirstReadyNanos();
         if (firstReadyNanos != UNKNOWN_READY_TIME)
             return computeAgeMillis(firstReadyNanos, partitions.storage.context.getNanos());
-        if (isClosed) return -1;
+        if (isClosed || !partitions.operations.isShardOpen()) return -1;
         PagedIndex index = allTasks.getEntries();
         if (index.needsPage()) index.loadPage(this::notifyListener);
         return index.isComplete() ? 0 : -1;

@@ -1,4 +1,5 @@
 package io.fenceq.core.shard.partition;
+import io.fenceq.core.shard.row.CombinedTasks;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
@@ -117,11 +118,15 @@ public final class WaitingAgeReader {
         }
 
         private void readTask(IndexEntry pointer) {
-            fromTaskId = pointer.taskId();
             storage.reader.readRow(
                     pointer.taskRow().toKeyBytes(RowKeys.TASK),
                     TaskRow.estimateBytes(pointer),
-                    value -> finishRead(value == null ? 0 : computeAgeMillis(TaskRecords.parseRecord(value))));
+                    value -> {
+                        long waitMillis = value == null ? 0 : computeAgeMillis(TaskRecords.parseRecord(value));
+                        // Until then, an earlier task may still be combined, and get its index row later.
+                        if (waitMillis > 2 * CombinedTasks.MAX_WAIT_MILLIS) fromTaskId = pointer.taskId();
+                        finishRead(waitMillis);
+                    });
         }
 
         /** Counts from the enqueue, the latest attempt or repair, or the time at which a scheduled task became due. */

@@ -114,7 +114,6 @@ final class ScanTasksOperation extends RequestOperation {
         // A task of a purge gets an ID above snapshotId if it becomes due or is redriven.
         long toId = snapshotId == 0 ? Long.MAX_VALUE : Math.max(snapshotId, moveId);
         if (fromId >= toId || (key != null && scan.getState() != TaskState.WAITING)) return EMPTY_PAGE;
-        if (scan.getState() == TaskState.LEASED) shard.combinedTasks.splitAll();
         LongFunction<byte[]> toRowKey = taskId -> key == null
                 ? RowKeys.forPair(RowKeys.getStateTable(scan.getState()), partition.getQueueId(), taskId)
                 : RowKeys.forSuccessor(key.digest, taskId);

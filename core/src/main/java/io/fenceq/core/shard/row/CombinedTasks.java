@@ -1,56 +1,74 @@
 package io.fenceq.core.shard.row;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.v1.TaskState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of one shard that are stored as one {@code CombinedTask} row instead of four rows. A task qualifies if it is leased
- * in the commit that creates it, and is the only task of its ordering key. Its next change, which is nearly always its
- * completion, or a change of its key, splits it into the ordinary rows. So does the next owner, before it opens the shard. See
- * journal/combined-rows.md.
+ * The young tasks of one shard that are each stored as one {@code CombinedTask} row, instead of the rows of the task, its body and
+ * its indexes. An ordering key whose tasks are all combined needs no row either. A task can be combined from its creation through
+ * its first lease. The next change after that, which is nearly always its completion, splits it into the ordinary rows. So do a
+ * wait of a second, a scan that needs its index rows, and the next owner before it opens the shard. See journal/combined-rows.md.
  *
- * <p>Invariant: a combined task, its body and its ordering key are pinned in memory and unchanged, so no read needs their rows.
- * Whatever reads those four tables without the row cache must ask this class.
+ * <p>Invariant: a combined task is pinned in memory with its body, its ordering key and its partition, and is in the window of each
+ * of its indexes, so no read needs their rows. Whatever reads those tables without the row cache must ask this class.
  */
 public final class CombinedTasks {
     /** A leased task keeps a body up to this size in memory. */
     public static final int MAX_BODY_BYTES = 2_560;
 
-    static final int NO_SLOT = -1;
+    /** The time after which a task that awaits its first lease has its ordinary rows. */
+    public static final long MAX_WAIT_MILLIS = 1_000;
+
+    /** The lease of a task that has waited writes its body again, which must cost less than the rows that it saves. */
+    private static final int MAX_UNLEASED_BODY_BYTES = 1_024;
 
     /** Bounds a takeover's delay. A saturated shard has leased several pages of tasks, and then needs the cheap rows most. */
     private static final int MAX_PAGE_COUNT = 8;
 
     private final ShardStorage storage;
+    private final Predicate<TaskRow> isPartitionConsumed;
+    private final Timers.Timer waitTimer;
     private final List<@Nullable TaskRow> tasksBySlot = new ArrayList<>();
     private final IntArrayList freeSlots = new IntArrayList();
-    /** No further task of this commit is combined. */
-    private long excludedSequence;
 
-    public CombinedTasks(ShardStorage storage) {
+    /** The tasks below this ID existed at the previous check of their waits. */
+    private long checkedTaskIdLimit;
+
+    private int unleasedCount;
+    private boolean isClosed;
+
+    /** {@code isPartitionConsumed} tells whether workers have tasks of a task's partition. If not, its tasks start a backlog. */
+    public CombinedTasks(ShardStorage storage, Predicate<TaskRow> isPartitionConsumed) {
         this.storage = storage;
+        this.isPartitionConsumed = isPartitionConsumed;
+        waitTimer = storage.context.timers.create(this::splitWaitingTasks);
     }
 
-    /** Call after the last change of the operation that has leased {@code task}. */
-    public void combineIfEligible(TaskRow task) {
-        KeyRow key = task.leasedKey;
-        if (!task.isNewInOpenCommit()
-                || task.leaseIndex < 0
-                || task.record.bodyId != 0
+    /** Call when {@code task} has been created and appended. Its state at the end of each commit decides whether it stays combined. */
+    public void addTask(TaskRow task, Row partition) {
+        checkState(task.combinedTasks == null, "taskId=%s is already combined", task.record.taskId);
+        if (!task.isInIndexWindow
+ || !task.isNewInOpenCommit()
                 || task.record.bodyBytes > MAX_BODY_BYTES
-                || (task.hasOrderingKey() && (key == null || !key.isImpliedByCurrentTask()))
-                || tasksBySlot.size() - freeSlots.size() >= MAX_PAGE_COUNT * storage.context.options.maxPageRows()
-                || excludedSequence == storage.tenure.getOpenSequence()) return;
-        checkState(task.combinedSlot == NO_SLOT, "taskId=%s is already combined", task.record.taskId);
+                || tasksBySlot.size() - freeSlots.size() >= MAX_PAGE_COUNT * storage.context.options.maxPageRows())
+            return;
         if (freeSlots.isEmpty()) {
             freeSlots.add(tasksBySlot.size());
             tasksBySlot.add(null);
@@ -58,19 +76,24 @@ public final class CombinedTasks {
         task.combinedSlot = freeSlots.popInt();
         tasksBySlot.set(task.combinedSlot, task);
         task.combinedTasks = this;
+        task.combinedPartition = partition;
         storage.rows.pin(task);
+        storage.rows.pin(partition);
+        KeyRow key = task.findKeyRow();
         if (key == null) return;
         task.combinedKey = key;
-        key.combinedTask = task;
+        key.combinedTaskCount++;
         storage.rows.pin(key);
     }
 
-    /** Gives every task that is leased by now its ordinary rows with the next commit. */
-    public void splitAll() {
-        for (int slot = 0; slot < tasksBySlot.size(); slot++) {
-            TaskRow task = tasksBySlot.get(slot);
-            if (task != null) split(task);
-        }
+    /** Splits each task that would have an index row from {@code fromKey} to before {@code toKey}. The caller is between two atomic changes. */
+    public void splitRange(byte[] fromKey, byte[] toKey) {
+        boolean hasStateRows = fromKey[0] >= RowKeys.STATE_INDEX && fromKey[0] <= RowKeys.getStateTable(TaskState.LEASED);
+        if (!hasStateRows && fromKey[0] != RowKeys.SUCCESSOR) return;
+        splitTasks(task -> {
+            byte[] key = hasStateRows ? task.getStateKey() : task.getSuccessorKey();
+            return key != null && Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0;
+        });
     }
 
     /**
@@ -78,7 +101,6 @@ public final class CombinedTasks {
      * body row from the next commit on.
      */
     public long findMinTaskId(long queueId) {
-        excludedSequence = storage.tenure.getOpenSequence();
         long minTaskId = Long.MAX_VALUE;
         for (TaskRow task : tasksBySlot) {
             if (task != null && task.record.queueId == queueId) minTaskId = Math.min(minTaskId, task.record.taskId);
@@ -92,7 +114,7 @@ public final class CombinedTasks {
         Runnable readRow =
                 () -> storage.reader.readRow(key.toByteArray(), key.size(), value -> onResult.accept(value != null));
         if ((row instanceof TaskRow task && task.combinedTasks != null)
-                || (row instanceof KeyRow keyRow && keyRow.combinedTask != null)) {
+                || (row instanceof KeyRow keyRow && keyRow.combinedTaskCount > 0)) {
             storage.tenure.afterCommit(() -> onResult.accept(true));
         } else if (row != null && row.writeSequence > storage.tenure.getConfirmedSequence()) {
             // That commit may be a split.
@@ -102,22 +124,90 @@ public final class CombinedTasks {
         }
     }
 
-    void split(TaskRow task) {
+    /** Releases the memory of the tasks that await a lease. Decided changes are still encoded. */
+    public void close() {
+        isClosed = true;
+        waitTimer.cancel();
+        for (TaskRow task : tasksBySlot) {
+            if (task != null) releaseMemory(task);
+        }
+    }
+
+    /**
+     * Call with the first change of a stored combined task in a commit. That commit may split it, so its key and its partition stay
+     * in memory until the store has the task's index rows.
+     */
+    void recordChange(TaskRow task) {
+        storage.tenure.requestCommit(task.record.bodyBytes);
+        requireNonNull(task.combinedPartition).markChanged();
+        if (task.combinedKey != null) task.combinedKey.markChanged();
+    }
+
+    /** Call when the changed {@code task} is encoded. Returns false, and removes it, if it needs the ordinary rows. */
+    boolean retainTask(TaskRow task) {
+        releaseMemory(task);
+        boolean isRetained = !isClosed
+                && task.record.bodyId == 0
+                && (task.getState() == TaskState.LEASED ? task.leaseIndex >= 0 : tryRetainUnleasedTask(task));
+        if (!isRetained) removeTask(task);
+        return isRetained;
+    }
+
+    /** {@code task} has changed in the open commit. */
+    void removeTask(TaskRow task) {
         checkState(
                 task.equals(tasksBySlot.set(task.combinedSlot, null)),
                 "taskId=%s has a wrong slot",
                 task.record.taskId);
         freeSlots.add(task.combinedSlot);
-        task.combinedSlot = NO_SLOT;
+        releaseMemory(task);
         task.combinedTasks = null;
-        task.markChanged();
-        storage.tenure.requestCommit(task.record.bodyBytes);
         storage.rows.unpin(task);
+        storage.rows.unpin(requireNonNull(task.combinedPartition));
+        task.combinedPartition = null;
         KeyRow key = task.combinedKey;
         if (key == null) return;
         task.combinedKey = null;
-        key.combinedTask = null;
-        key.markChanged();
+        key.combinedTaskCount--;
         storage.rows.unpin(key);
+    }
+
+    private boolean tryRetainUnleasedTask(TaskRow task) {
+        boolean isInOneIndex = task.getState() == TaskState.READY ? task.record.getRank() == 0 : task.record.isSuccessor;
+        if (!isInOneIndex
+                || task.record.bodyBytes > MAX_UNLEASED_BODY_BYTES
+                || !RecordCopies.isCopyable(task.record)
+                || !isPartitionConsumed.test(task)) return false;
+        int byteCount = task.estimateBytes();
+        if (!storage.rows.tryReserveBytes(byteCount)) return false;
+        task.reservedCacheBytes = byteCount;
+        if (unleasedCount++ == 0) scheduleWaitCheck();
+        return true;
+    }
+
+    private void releaseMemory(TaskRow task) {
+        if (task.reservedCacheBytes == 0) return;
+        storage.rows.releaseBytes(task.reservedCacheBytes);
+        task.reservedCacheBytes = 0;
+        unleasedCount--;
+    }
+
+    private void scheduleWaitCheck() {
+        waitTimer.scheduleWithin(MAX_WAIT_MILLIS * MILLISECOND / 2);
+    }
+
+    private void splitWaitingTasks() {
+        splitTasks(task -> task.getState() != TaskState.LEASED && task.record.taskId < checkedTaskIdLimit);
+        checkedTaskIdLimit = storage.tenure.getTaskIdLimit();
+        if (unleasedCount > 0) scheduleWaitCheck();
+    }
+
+    private void splitTasks(Predicate<TaskRow> isSelected) {
+        for (int slot = 0; slot < tasksBySlot.size(); slot++) {
+            TaskRow task = tasksBySlot.get(slot);
+            if (task == null || !isSelected.test(task)) continue;
+            task.requireOwnRows();
+            storage.tenure.sealBatchIfFull();
+        }
     }
 }

@@ -1,4 +1,6 @@
 package io.fenceq.core.shard.row;
+import io.fenceq.core.proto.CombinedTask;
+import static com.google.common.base.Preconditions.checkState;
 
 import static java.util.Objects.requireNonNull;
 
@@ -37,9 +39,8 @@ public final class KeyRow extends DigestRow {
     public long pausedGroupId;
     public long reservationCount;
 
-    /** Maintained by {@link CombinedTasks}: the current task, if its row stands for this one. */
-    @Nullable
-    TaskRow combinedTask;
+    /** Maintained by {@link CombinedTasks}. */
+    int combinedTaskCount;
 
     /** As last read or written. It starts {@link #successors}. */
     private List<IndexEntry> firstSuccessors = List.of();
@@ -69,15 +70,19 @@ public final class KeyRow extends DigestRow {
         return currentTask != null;
     }
 
-    /** Returns whether the store has no row of this key, and needs none beside a combined row of the current task. */
-    boolean isImpliedByCurrentTask() {
-        return !isStored && !needsIndex() && successorCount == 0;
-    }
-
-    @Override
-    public void markChanged() {
-        if (combinedTask != null) combinedTask.markChanged();
-        else super.markChanged();
+    /** Gives a key whose tasks are all stored as combined rows its own row. Does nothing if it has one. */
+    public void restoreFromTasks(List<CombinedTask> tasks) {
+        if (isStored) return;
+        for (CombinedTask task : tasks) {
+            if (task.getRecord().getIsSuccessor()) {
+                addSuccessorCount(task.getRecord().getSuccessorPriority(), 1);
+            } else {
+                currentTask = RowDigest.fromRowKey(task.getTaskRow());
+                currentTaskId = task.getRecord().getTaskId();
+            }
+        }
+        checkState(successorCount == tasks.size() - 1, "the key of digest=%s needs one current task", digest);
+        markChanged();
     }
 
     public RowDigest getCurrentTask() {
@@ -151,10 +156,14 @@ public final class KeyRow extends DigestRow {
 
     private void countSuccessor(TaskRow task, boolean isSuccessor) {
         task.record.isSuccessor = isSuccessor;
-        successorCount += isSuccessor ? 1 : -1;
-        if (task.record.successorPriority > 0) {
+        addSuccessorCount(task.record.successorPriority, isSuccessor ? 1 : -1);
+    }
+
+    private void addSuccessorCount(int priority, int delta) {
+        successorCount += delta;
+        if (priority > 0) {
             if (successorPriorities == null) successorPriorities = new SuccessorPriorities(List.of());
-            successorPriorities.addCount(task.record.successorPriority, isSuccessor ? 1 : -1);
+            successorPriorities.addCount(priority, delta);
         }
         successorVersion++;
         markChanged();
@@ -184,10 +193,10 @@ public final class KeyRow extends DigestRow {
 
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
-        if (combinedTask != null) return;
-        if (exists()) putRecord(mutations);
+        boolean needsRow = needsIndex() || (hasCurrentTask() && combinedTaskCount <= successorCount);
+        if (needsRow) putRecord(mutations);
         else if (isStored) mutations.delete(encodeKey());
-        isStored = exists();
+        isStored = needsRow;
         if (needsIndex() == isIndexed) return;
         isIndexed = needsIndex();
         byte[] pausedKey = digest.toKeyBytes(RowKeys.PAUSED_KEY);

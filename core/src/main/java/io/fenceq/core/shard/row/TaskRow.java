@@ -74,7 +74,11 @@ public final class TaskRow extends DigestRow {
     public int leaseWeight;
 
     // Maintained by CombinedTasks. The references are null unless the task is combined.
-    int combinedSlot = CombinedTasks.NO_SLOT;
+    int combinedSlot;
+    int reservedCacheBytes;
+
+    @Nullable
+    Row combinedPartition;
 
     @Nullable
     CombinedTasks combinedTasks;
@@ -84,6 +88,7 @@ public final class TaskRow extends DigestRow {
 
     // What the store holds once every sealed batch is committed.
     private byte @Nullable [] storedCombinedKey;
+    private @Nullable TaskState storedCombinedState;
     private byte @Nullable [] storedBodyKey;
     private byte @Nullable [] storedDetachedBodyKey;
     private byte @Nullable [] storedStateKey;
@@ -117,33 +122,38 @@ public final class TaskRow extends DigestRow {
         return task;
     }
 
-    /** Replaces a stored row of {@link CombinedTasks} by the ordinary rows, with the next commit. None of them is in memory. */
-    public static void splitStoredRow(ShardStorage storage, ReadResult.Row row) {
-        CombinedTask combined = RowValues.parseValue(CombinedTask.parser(), row.value());
+    /** Replaces the stored row {@code combinedKey} by the ordinary rows of its task, which is not in memory, with the next commit. */
+    public static void splitStoredRow(ShardStorage storage, byte[] combinedKey, CombinedTask combined) {
         var task = new TaskRow(storage, RowDigest.fromRowKey(combined.getTaskRow()));
         task.record = new MutableTaskRecord(combined.getRecord());
         task.body = combined.getBody().toByteArray();
-        task.storedCombinedKey = row.key();
+        task.storedCombinedKey = combinedKey;
+        // Only a lease is likely to be used before the indexes are read.
+        task.isInIndexWindow = task.getState() == TaskState.LEASED;
+        task.storedCombinedState = task.getState();
         storage.rows.addLoadedRow(task);
         task.markChanged();
         storage.tenure.requestCommit(task.body.length);
-        if (task.record.keyRow == null) return;
-        var key = new KeyRow(storage, task.record.keyRow);
-        key.currentTask = task.digest;
-        key.currentTaskId = task.record.taskId;
-        storage.rows.addLoadedRow(key);
-        key.markChanged();
     }
 
     @Override
     public void markChanged() {
-        if (combinedTasks != null) combinedTasks.split(this);
-        else super.markChanged();
+        boolean isFirstChange = writeSequence != storage.tenure.getOpenSequence();
+        super.markChanged();
+        if (combinedTasks == null || !isFirstChange) return;
+        combinedTasks.recordChange(this);
+        if (storedCombinedState == TaskState.LEASED) combinedTasks.removeTask(this);
     }
 
     /** Returns whether no sealed commit has a row of this unfinished task. */
     boolean isNewInOpenCommit() {
         return storedStateKey == null && storedCombinedKey == null;
+    }
+
+    @Override
+    public void requireOwnRows() {
+        if (combinedTasks != null) markChanged();
+        if (combinedTasks != null) combinedTasks.removeTask(this);
     }
 
     public TaskState getState() {
@@ -190,7 +200,8 @@ public final class TaskRow extends DigestRow {
 
     /** Returns WAITING or READY if the store has the task in that state before its first attempt, and otherwise null. */
     public @Nullable TaskState findStoredBacklogState() {
-        if (storedStateKey == null || storedTimerKey != null || record.attempt > 0) return null;
+        if (record.attempt > 0 || storedTimerKey != null) return null;
+        if (storedStateKey == null) return storedCombinedState;
         return storedSuccessorKey == null ? TaskState.READY : TaskState.WAITING;
     }
 
@@ -358,12 +369,12 @@ public final class TaskRow extends DigestRow {
 
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
-        if (combinedTasks != null) putCombinedRow(mutations);
+        if (combinedTasks != null && combinedTasks.retainTask(this)) putCombinedRow(mutations);
         else putOrdinaryRows(mutations);
     }
 
     private void putCombinedRow(Mutations.Builder mutations) {
-        checkState(isNewInOpenCommit(), "the combined taskId=%s has changed", record.taskId);
+        checkState(storedStateKey == null, "the combined taskId=%s has ordinary rows", record.taskId);
         FieldWriter value = storage.resources.rowEncoder.beginValue();
         digest.writeRowKey(value, CombinedTask.TASK_ROW_FIELD_NUMBER, RowKeys.TASK);
         int lengthOffset = value.beginMessage(CombinedTask.RECORD_FIELD_NUMBER);
@@ -371,13 +382,16 @@ public final class TaskRow extends DigestRow {
         value.endMessage(lengthOffset);
         storedBytes = value.size();
         value.writeBytes(CombinedTask.BODY_FIELD_NUMBER, requireNonNull(body));
-        storedCombinedKey = RowKeys.forPair(RowKeys.COMBINED_TASK, record.queueId, record.taskId);
+        if (storedCombinedKey == null)
+            storedCombinedKey = RowKeys.forPair(RowKeys.COMBINED_TASK, record.queueId, record.taskId);
+        storedCombinedState = getState();
         storage.resources.rowEncoder.putValue(mutations, storedCombinedKey, Mutations.NEVER_EXPIRES);
     }
 
     private void putOrdinaryRows(Mutations.Builder mutations) {
         if (storedCombinedKey != null) mutations.delete(storedCombinedKey);
         storedCombinedKey = null;
+        storedCombinedState = null;
 
         RowEncoder encoder = storage.resources.rowEncoder;
         byte[] detachedBodyKey = getDetachedBodyKey();
@@ -523,7 +537,7 @@ public final class TaskRow extends DigestRow {
         return hasBody() && !isScheduled() ? RowKeys.forPair(table, record.getOriginQueueId(), record.taskId) : null;
     }
 
-    private byte @Nullable [] getStateKey() {
+    byte @Nullable [] getStateKey() {
         return hasBody() ? RowKeys.forPair(RowKeys.getStateTable(getState()), record.queueId, getIndexId()) : null;
     }
 
@@ -533,7 +547,7 @@ public final class TaskRow extends DigestRow {
         return RowKeys.forRankedTask(table, record.queueId, record.getRank(), record.taskId);
     }
 
-    private byte @Nullable [] getSuccessorKey() {
+    byte @Nullable [] getSuccessorKey() {
         return record.isSuccessor ? RowKeys.forSuccessor(requireNonNull(record.keyRow), record.taskId) : null;
     }
 

@@ -1,4 +1,5 @@
 package io.fenceq.core.shard.storage;
+import static com.google.common.base.Preconditions.checkState;
 
 import org.jspecify.annotations.Nullable;
 
@@ -6,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class CacheBudget {
     private final long maxBytes;
     private long usedBytes;
+    private long reservedBytes;
     private @Nullable Row oldest;
     private @Nullable Row newest;
 
@@ -20,7 +22,19 @@ final class CacheBudget {
         if (newest == null) oldest = row;
         else newest.newer = row;
         newest = row;
-        while (usedBytes > maxBytes && oldest != null) oldest.storage.rows.evict(oldest);
+        while (usedBytes + reservedBytes > maxBytes && oldest != null) oldest.storage.rows.evict(oldest);
+    }
+
+    /** Gives pinned rows up to half of the limit. */
+    boolean tryReserveBytes(int byteCount) {
+        if (reservedBytes + byteCount > maxBytes / 2) return false;
+        reservedBytes += byteCount;
+        return true;
+    }
+
+    void releaseBytes(int byteCount) {
+        reservedBytes -= byteCount;
+        checkState(reservedBytes >= 0, "the cache has reservedBytes=%s", reservedBytes);
     }
 
     /** Does nothing unless {@code row} was added. */

@@ -1,4 +1,5 @@
 package io.fenceq.core.shard.storage;
+import io.fenceq.core.format.RowKeys;
 
 import static io.fenceq.core.common.Context.SECOND;
 
@@ -134,11 +135,13 @@ public final class PagedIndex {
     public boolean add(IndexEntry entry) {
         if (IndexEntry.comparePositions(entry, cursor) >= 0) {
             recordUnpagedChange(entry, true);
+            requireIndexRow(entry);
             return false;
         }
         if (window.add(entry)) budget.remainingEntries--;
         if (window.size() > 2 * getMaxPageRows()) {
             cursor = window.removeLast();
+            requireIndexRow(cursor);
             budget.remainingEntries++;
             unpagedWriteSequence = storage.tenure.getOpenSequence();
             if (load != null) load.isVoid = true;
@@ -167,6 +170,12 @@ public final class PagedIndex {
         budget.remainingEntries += window.size();
         window.clear();
         if (load != null) load.isVoid = true;
+    }
+
+    /** A page read must find each entry that is not in the window. */
+    private void requireIndexRow(IndexEntry entry) {
+        Row task = storage.rows.findRow(RowKeys.TASK, entry.taskRow());
+        if (task != null) task.requireOwnRows();
     }
 
     private void recordRemoval() {

@@ -77,6 +77,9 @@ public abstract class Row implements ShardReader.ValueCallback {
     /** The read of this row has found none. */
     protected void onAbsent() {}
 
+    /** Gives a task that has one row in place of its ordinary rows those rows, with the next commit. */
+    public void requireOwnRows() {}
+
     /** Call with every change. */
     public void markChanged() {
         storage.rows.markChanged(this);

@@ -33,6 +33,9 @@ public final class RowCache {
 
     private final List<Row> uncountedRows = new ArrayList<>();
     private List<Row> changedRows = new ArrayList<>();
+
+    /** Encoded after the other rows, because the encoding of its tasks decides whether an ordering key needs a row. */
+    private List<Row> changedKeys = new ArrayList<>();
     /** In the order of their commits. The last belongs to the latest sealed batch that changed a row, until that is released. */
     private final ArrayDeque<WrittenRows> writtenRows = new ArrayDeque<>();
 
@@ -145,6 +148,15 @@ public final class RowCache {
         }
     }
 
+    /** Takes memory from the cache for a row that stays pinned. Returns false if there is too little. */
+    public boolean tryReserveBytes(int byteCount) {
+        return budget.tryReserveBytes(byteCount);
+    }
+
+    public void releaseBytes(int byteCount) {
+        budget.releaseBytes(byteCount);
+    }
+
     public void evict(Row row) {
         budget.remove(row);
         if (row instanceof DigestRow digestRow) getTable(digestRow.getTable()).remove(digestRow);
@@ -159,7 +171,7 @@ public final class RowCache {
         row.writeSequence = storage.tenure.getOpenSequence();
         row.countedBytes = 0;
         pin(row);
-        changedRows.add(row);
+        (row instanceof DigestRow keyed && keyed.getTable() == RowKeys.KEY ? changedKeys : changedRows).add(row);
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
     }
 
@@ -194,17 +206,23 @@ public final class RowCache {
     public void encodeChanges(Mutations.Builder mutations) {
         for (Row row : uncountedRows) row.isUncounted = false;
         uncountedRows.clear();
-        if (changedRows.isEmpty()) return;
-        List<Row> rows = new ArrayList<>(changedRows.size());
+        if (changedRows.isEmpty() && changedKeys.isEmpty()) return;
+        List<Row> rows = new ArrayList<>(changedRows.size() + changedKeys.size());
         writtenRows.add(new WrittenRows(storage.tenure.getOpenSequence(), rows));
-        for (int index = 0; index < changedRows.size(); index++) {
-            Row row = changedRows.get(index);
+        encodeRows(changedRows, mutations, rows);
+        encodeRows(changedKeys, mutations, rows);
+        changedRows = new ArrayList<>(changedRows.size());
+        changedKeys = new ArrayList<>(changedKeys.size());
+    }
+
+    private static void encodeRows(List<Row> rows, Mutations.Builder mutations, List<Row> pinnedRows) {
+        for (int index = 0; index < rows.size(); index++) {
+            Row row = rows.get(index);
             row.encodeChanges(mutations);
             // A leased task and its key mostly stay pinned beyond the commit, which then need not visit them.
             if (row.pinCount > 1 && row instanceof DigestRow) row.pinCount--;
-            else rows.add(row);
+            else pinnedRows.add(row);
         }
-        changedRows = new ArrayList<>(changedRows.size());
     }
 
     /** Releases the memory of all rows. Decided changes are still encoded. */

@@ -1,4 +1,11 @@
 package io.fenceq.core.shard.takeover;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.fenceq.core.shard.row.KeyRow;
+import io.fenceq.core.shard.operation.Operation;
+import io.fenceq.core.format.RowValues;
+import com.google.protobuf.ByteString;
+import io.fenceq.core.proto.CombinedTask;
 
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.Shard;
@@ -36,12 +43,41 @@ final class CombinedTaskLoader {
         } else if (rows.isEmpty()) {
             callback.run();
         } else {
+            shard.operations.execute(new SplitOperation(callback));
+        }
+    }
+
+    /** An ordering key gets its row before its first task is split, so a later takeover can continue after any commit. */
+    private final class SplitOperation extends Operation {
+        private final Runnable onCommitted;
+        private final List<CombinedTask> tasks = new ArrayList<>();
+        private final Map<KeyRow, List<CombinedTask>> tasksByKey = new LinkedHashMap<>();
+
+        SplitOperation(Runnable onCommitted) {
+            super(shard.operations);
+            this.onCommitted = onCommitted;
             for (ReadResult.Row row : rows) {
-                TaskRow.splitStoredRow(shard.storage, row);
+                CombinedTask task = RowValues.parseValue(CombinedTask.parser(), row.value());
+                tasks.add(task);
+                ByteString keyRow = task.getRecord().getKeyRow();
+                if (!keyRow.isEmpty())
+                    tasksByKey.computeIfAbsent(requireKey(keyRow), key -> new ArrayList<>()).add(task);
+            }
+        }
+
+        @Override
+        public void run() {
+            if (isWaiting()) return;
+            tasksByKey.forEach((key, keyTasks) -> {
+                key.restoreFromTasks(keyTasks);
+                shard.tenure.sealBatchIfFull();
+            });
+            for (int index = 0; index < tasks.size(); index++) {
+                TaskRow.splitStoredRow(shard.storage, rows.get(index).key(), tasks.get(index));
                 shard.tenure.sealBatchIfFull();
             }
             shard.tenure.afterCommit(() -> {
-                if (!shard.isClosed()) callback.run();
+                if (!shard.isClosed()) onCommitted.run();
             });
         }
     }

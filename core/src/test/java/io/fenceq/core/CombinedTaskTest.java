@@ -1,4 +1,7 @@
 package io.fenceq.core;
+import io.fenceq.protocol.v1.TaskStatus;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.fenceq.core.shard.row.CombinedTasks;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -23,13 +26,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A task that an idle worker gets in the commit that creates it. */
+/** A task that an idle worker gets in the commit that creates it, and the tasks that wait behind it. */
 class CombinedTaskTest {
     private static final byte LEASED_INDEX = RowKeys.getStateTable(TaskState.LEASED);
     private static final Set<Byte> TASK_TABLES =
             Set.of(RowKeys.COMBINED_TASK, RowKeys.BODY, LEASED_INDEX, RowKeys.KEY, RowKeys.TASK);
 
-    private final SingleBroker broker = new SingleBroker();
+    private final SingleBroker broker = SingleBroker.createWithCache();
     private LeasedTask charge;
 
     @BeforeEach
@@ -76,12 +79,58 @@ class CombinedTaskTest {
     }
 
     @Test
-    void isSplitInTheCommitThatAddsASuccessor() {
+    void needsNoOtherRowForSuccessorsAndReadyTasks() {
         broker.enqueueTasks("q", "account", "refund");
+        broker.enqueueTasks("q", "other", "payout");
+        assertEquals(Collections.nCopies(3, RowKeys.COMBINED_TASK), listStoredTables());
 
-        assertEquals(
-                List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.TASK, RowKeys.BODY, RowKeys.BODY, LEASED_INDEX),
-                listStoredTables());
+        broker.leaseTask("payout");
+        broker.completeTask(charge);
+        assertEquals(List.of(RowKeys.TASK, RowKeys.COMBINED_TASK, RowKeys.COMBINED_TASK), listStoredTables());
+    }
+
+    @Test
+    void splitsASuccessorThatHasWaitedForASecond() {
+        broker.enqueueTasks("q", "account", "refund");
+        broker.advanceMillis(CombinedTasks.MAX_WAIT_MILLIS + 10);
+        assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+    }
+
+    @Test
+    void storesTheTasksOfAQueueWithoutLeasesAsOrdinaryRows() {
+        broker.createQueue("backlog", "");
+        broker.enqueueTasks("backlog", "account", "payout");
+        assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+    }
+
+    /** An index keeps four entries in memory, so the later successors and ready tasks need their index rows. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "3, true", "9, false", "9, true"})
+    void deliversWaitingTasksInOrder(int taskCount, boolean isRestarted) {
+        List<String> successors = new ArrayList<>();
+        List<String> readyTasks = new ArrayList<>();
+        for (int index = 0; index < taskCount; index++) {
+            successors.add("refund-" + index);
+            broker.enqueueTasks("q", "account", "refund-" + index);
+            readyTasks.add("payout-" + index);
+            broker.enqueueTasks("q", "other-" + index, "payout-" + index);
+        }
+        assertTrue(Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK) >= 7);
+        if (isRestarted) broker.restart();
+
+        assertEquals(readyTasks, broker.drainTasks());
+        broker.call("repair_task {queue: 'q' task_key: 'charge' action: CANCEL successors: RELEASE_SUCCESSORS"
+ + " expected_attempt: 1 allow_leased: true}");
+        assertEquals(successors, broker.drainTasks());
+    }
+
+    @Test
+    void listsWaitingAndReadyTasks() {
+        broker.enqueueTasks("q", "account", "refund");
+        broker.enqueueTasks("q", "other", "payout");
+        assertEquals(List.of("refund"), listTaskKeys(TaskState.WAITING));
+        assertEquals(List.of("payout"), listTaskKeys(TaskState.READY));
+        assertEquals(1, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
     }
 
     @Test
@@ -127,6 +176,12 @@ class CombinedTaskTest {
         assertEquals(
                 1,
                 broker.call("search_tasks {text: 'account'}").getSearchTasks().getOrderingKeysCount());
+    }
+
+    private List<String> listTaskKeys(TaskState state) {
+        return broker.call("list_tasks {queue: 'q' state: " + state + "}").getListTasks().getTasksList().stream()
+                .map(TaskStatus::getTaskKey)
+                .toList();
     }
 
     /** Returns the table of each stored row of a task or ordering key, in the order of signed bytes. */

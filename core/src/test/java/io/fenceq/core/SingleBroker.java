@@ -62,7 +62,7 @@ import java.util.stream.Stream;
 final class SingleBroker implements Clock {
     private static final long MILLISECOND = 1_000_000;
     private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
-    private static final BrokerOptions OPTIONS = createOptions(2, 1 << 20);
+    private static final BrokerOptions OPTIONS = createOptions(2, 1 << 20, 0);
 
     static final int SHARD_COUNT = 8;
 
@@ -107,12 +107,12 @@ final class SingleBroker implements Clock {
         start();
     }
 
-    private static BrokerOptions createOptions(int maxPageRows, long filterBytes) {
+    private static BrokerOptions createOptions(int maxPageRows, long filterBytes, long cacheBytes) {
         return new BrokerOptions(
                 /* idBlockSize= */ 3,
                 /* maxBatchBytes= */ 512,
                 /* maxRequestsInFlight= */ 2,
-                /* cacheBytes= */ 0,
+                cacheBytes,
                 maxPageRows,
                 /* maxIndexEntries= */ 16,
                 /* maxCachedQueues= */ 2,
@@ -126,11 +126,15 @@ final class SingleBroker implements Clock {
 
     /** Every enqueue of the result reads the store, and no filter loads in the background. */
     static SingleBroker createWithoutFilters() {
-        return new SingleBroker(createOptions(2, 0));
+        return new SingleBroker(createOptions(2, 0, 0));
     }
 
     static SingleBroker createWithPageRows(int maxPageRows) {
-        return new SingleBroker(createOptions(maxPageRows, 1 << 20));
+        return new SingleBroker(createOptions(maxPageRows, 1 << 20, 0));
+    }
+
+    static SingleBroker createWithCache() {
+        return new SingleBroker(createOptions(2, 1 << 20, 1 << 20));
     }
 
     static SingleBroker createWithTwoGateways() {

@@ -1,18 +1,17 @@
 package io.fenceq.core;
-import io.fenceq.protocol.v1.TaskStatus;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.fenceq.core.shard.row.CombinedTasks;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.TextFormat;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A task that an idle worker gets in the commit that creates it, and the tasks that wait behind it. */
@@ -120,7 +120,7 @@ class CombinedTaskTest {
 
         assertEquals(readyTasks, broker.drainTasks());
         broker.call("repair_task {queue: 'q' task_key: 'charge' action: CANCEL successors: RELEASE_SUCCESSORS"
- + " expected_attempt: 1 allow_leased: true}");
+                + " expected_attempt: 1 allow_leased: true}");
         assertEquals(successors, broker.drainTasks());
     }
 

@@ -1,6 +1,4 @@
 package io.fenceq.simulation;
-import io.fenceq.core.format.RowValues;
-import io.fenceq.core.proto.CombinedTask;
 
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
@@ -12,6 +10,8 @@ import io.fenceq.client.Task;
 import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.CombinedTask;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.protocol.v1.TaskState;
@@ -145,7 +145,11 @@ final class LocalityProbe {
             @Override
             public void put(byte[] key, byte[] value, long expiresAtMillis) {
                 if (key[0] == RowKeys.STATE_INDEX + TaskState.READY_VALUE
- || (key[0] == RowKeys.COMBINED_TASK && RowValues.parseValue(CombinedTask.parser(), value).getRecord().getState() == TaskState.READY)) counts.secondCommitCount++;
+                        || (key[0] == RowKeys.COMBINED_TASK
+                                && RowValues.parseValue(CombinedTask.parser(), value)
+                                                .getRecord()
+                                                .getState()
+                                        == TaskState.READY)) counts.secondCommitCount++;
                 changedTables.add(key[0]);
             }
 

@@ -74,7 +74,8 @@ public final class Shard {
         dataLoss = new DataLossRow(storage);
         splits = new Splits(storage, resources.ancestorFilters);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
-        operations = new OperationScheduler(storage, partitions, combinedTasks, resources.getOperationMemory(location.group()));
+        operations = new OperationScheduler(
+                storage, partitions, combinedTasks, resources.getOperationMemory(location.group()));
         feeds = new Feeds(storage, partitions);
         lifecycle = new TaskLifecycle(
                 storage,

@@ -1,28 +1,28 @@
 package io.fenceq.simulation.check;
-import io.fenceq.core.proto.PriorityCount;
-import java.util.TreeMap;
-import java.util.LinkedHashSet;
-import java.util.Comparator;
-import java.util.Collections;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
 
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.CombinedTask;
 import io.fenceq.core.proto.KeyRecord;
+import io.fenceq.core.proto.PriorityCount;
 import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Presents the combined rows of one shard as the ordinary rows that they stand for, so that the other checks apply to them. */
 final class CombinedRows {
@@ -101,7 +101,8 @@ final class CombinedRows {
 
     private void addCombinedRow(CommittedShard shard, ByteString key, CombinedTask task, Mutations.Visitor visitor) {
         TaskRecord record = task.getRecord();
-        checkInvariant(key.equals(createKey(RowKeys.COMBINED_TASK, record)), "a combined row has the record %s", record);
+        checkInvariant(
+                key.equals(createKey(RowKeys.COMBINED_TASK, record)), "a combined row has the record %s", record);
         expandTask(task).forEach((impliedKey, value) -> {
             checkIsNotImplied(shard, impliedKey);
             checkInvariant(
@@ -118,7 +119,9 @@ final class CombinedRows {
     private static Map<ByteString, ByteString> expandTask(CombinedTask task) {
         TaskRecord record = task.getRecord();
         checkInvariant(
-                record.getState() == TaskState.LEASED || record.getState() == TaskState.READY || record.getIsSuccessor(),
+                record.getState() == TaskState.LEASED
+                        || record.getState() == TaskState.READY
+                        || record.getIsSuccessor(),
                 "a combined row has the record %s",
                 record);
         ByteString pointer =
@@ -142,8 +145,7 @@ final class CombinedRows {
         var key = KeyRecord.newBuilder();
         countsByPriority.forEach((priority, count) -> key.addSuccessorPriorities(
                 PriorityCount.newBuilder().setPriority(priority).setTaskCount(count)));
-        return key
-                .setCurrentTaskRow(first.getTaskRow())
+        return key.setCurrentTaskRow(first.getTaskRow())
                 .setCurrentTaskId(first.getRecord().getTaskId())
                 .setSuccessorCount(tasks.size() - 1)
                 .build();

@@ -1,5 +1,4 @@
 package io.fenceq.core.shard.lifecycle;
-import io.fenceq.core.shard.row.CombinedTasks;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -32,6 +31,7 @@ import io.fenceq.core.shard.operation.OperationScheduler;
 import io.fenceq.core.shard.partition.LeaseBudget;
 import io.fenceq.core.shard.partition.Partitions;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.row.DataLossRow;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;

@@ -1,10 +1,10 @@
 package io.fenceq.core.shard.operation;
-import io.fenceq.core.shard.row.CombinedTasks;
 
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.shard.partition.Partitions;
+import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -26,7 +26,8 @@ public final class OperationScheduler {
     private final OperationOrder order = new OperationOrder();
     private final Timers.Timer readWaitTimer;
 
-    public OperationScheduler(ShardStorage storage, Partitions partitions, CombinedTasks combinedTasks, OperationMemory memory) {
+    public OperationScheduler(
+            ShardStorage storage, Partitions partitions, CombinedTasks combinedTasks, OperationMemory memory) {
         this.storage = storage;
         this.partitions = partitions;
         this.combinedTasks = combinedTasks;

@@ -1,5 +1,4 @@
 package io.fenceq.core.shard.partition;
-import io.fenceq.core.shard.row.CombinedTasks;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
@@ -10,6 +9,7 @@ import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.TaskRecords;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskEvent;
@@ -119,9 +119,7 @@ public final class WaitingAgeReader {
 
         private void readTask(IndexEntry pointer) {
             storage.reader.readRow(
-                    pointer.taskRow().toKeyBytes(RowKeys.TASK),
-                    TaskRow.estimateBytes(pointer),
-                    value -> {
+                    pointer.taskRow().toKeyBytes(RowKeys.TASK), TaskRow.estimateBytes(pointer), value -> {
                         long waitMillis = value == null ? 0 : computeAgeMillis(TaskRecords.parseRecord(value));
                         // Until then, an earlier task may still be combined, and get its index row later.
                         if (waitMillis > 2 * CombinedTasks.MAX_WAIT_MILLIS) fromTaskId = pointer.taskId();

@@ -65,7 +65,7 @@ public final class CombinedTasks {
     public void addTask(TaskRow task, Row partition) {
         checkState(task.combinedTasks == null, "taskId=%s is already combined", task.record.taskId);
         if (!task.isInIndexWindow
- || !task.isNewInOpenCommit()
+                || !task.isNewInOpenCommit()
                 || task.record.bodyBytes > MAX_BODY_BYTES
                 || tasksBySlot.size() - freeSlots.size() >= MAX_PAGE_COUNT * storage.context.options.maxPageRows())
             return;
@@ -88,7 +88,8 @@ public final class CombinedTasks {
 
     /** Splits each task that would have an index row from {@code fromKey} to before {@code toKey}. The caller is between two atomic changes. */
     public void splitRange(byte[] fromKey, byte[] toKey) {
-        boolean hasStateRows = fromKey[0] >= RowKeys.STATE_INDEX && fromKey[0] <= RowKeys.getStateTable(TaskState.LEASED);
+        boolean hasStateRows =
+                fromKey[0] >= RowKeys.STATE_INDEX && fromKey[0] <= RowKeys.getStateTable(TaskState.LEASED);
         if (!hasStateRows && fromKey[0] != RowKeys.SUCCESSOR) return;
         splitTasks(task -> {
             byte[] key = hasStateRows ? task.getStateKey() : task.getSuccessorKey();
@@ -173,7 +174,8 @@ public final class CombinedTasks {
     }
 
     private boolean tryRetainUnleasedTask(TaskRow task) {
-        boolean isInOneIndex = task.getState() == TaskState.READY ? task.record.getRank() == 0 : task.record.isSuccessor;
+        boolean isInOneIndex =
+                task.getState() == TaskState.READY ? task.record.getRank() == 0 : task.record.isSuccessor;
         if (!isInOneIndex
                 || task.record.bodyBytes > MAX_UNLEASED_BODY_BYTES
                 || !RecordCopies.isCopyable(task.record)

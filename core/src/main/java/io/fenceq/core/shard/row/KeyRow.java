@@ -1,7 +1,6 @@
 package io.fenceq.core.shard.row;
-import io.fenceq.core.proto.CombinedTask;
-import static com.google.common.base.Preconditions.checkState;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.format.IndexEntry;
@@ -9,6 +8,7 @@ import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.CombinedTask;
 import io.fenceq.core.proto.KeyRecord;
 import io.fenceq.core.shard.storage.DigestRow;
 import io.fenceq.core.shard.storage.PagedIndex;

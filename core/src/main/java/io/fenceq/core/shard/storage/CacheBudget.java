@@ -1,4 +1,5 @@
 package io.fenceq.core.shard.storage;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.fenceq.core.shard.storage;
-import io.fenceq.core.format.RowKeys;
 
 import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.common.primitives.Ints;
 import io.fenceq.core.format.IndexEntry;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.store.ReadResult;
 import java.util.ArrayList;
 import java.util.List;

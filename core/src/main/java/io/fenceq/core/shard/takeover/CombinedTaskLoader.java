@@ -1,20 +1,20 @@
 package io.fenceq.core.shard.takeover;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.fenceq.core.shard.row.KeyRow;
-import io.fenceq.core.shard.operation.Operation;
-import io.fenceq.core.format.RowValues;
-import com.google.protobuf.ByteString;
-import io.fenceq.core.proto.CombinedTask;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.CombinedTask;
 import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.row.CombinedTasks;
+import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.store.ReadResult;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the previous owner's {@link CombinedTasks}. It reads them beside the shard's first page, and they fit into memory. */
@@ -61,7 +61,9 @@ final class CombinedTaskLoader {
                 tasks.add(task);
                 ByteString keyRow = task.getRecord().getKeyRow();
                 if (!keyRow.isEmpty())
-                    tasksByKey.computeIfAbsent(requireKey(keyRow), key -> new ArrayList<>()).add(task);
+                    tasksByKey
+                            .computeIfAbsent(requireKey(keyRow), key -> new ArrayList<>())
+                            .add(task);
             }
         }
 

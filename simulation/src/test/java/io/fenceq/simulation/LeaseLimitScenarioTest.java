@@ -20,6 +20,7 @@ import io.fenceq.simulation.cluster.SimulatedBroker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +48,58 @@ class LeaseLimitScenarioTest {
         for (int partition = 0; partition < partitionCount; partition++)
             assertTrue(
                     handledPartitions.count(partition) >= 10 * maxLeased / partitionCount, handledPartitions::toString);
+    }
+
+    @ParameterizedTest(name = "isShared={0}, partitionCount={1}, commitMillis={2}")
+    @CsvSource({"false, 1, 100", "false, 6, 100", "true, 1, 100", "true, 6, 100", "false, 1, 400", "false, 6, 400"})
+    void servesOneTaskPerPermitInUnderTwoSlowCommits(boolean isShared, int partitionCount, int commitMillis) {
+        int maxLeased = 14;
+        int commitCount = 20;
+        scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 900);
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
+            scenario.scheduler.schedule(commitMillis * MILLI, delivery);
+            return true;
+        });
+        startWorker(PAYOUTS, 60, 10);
+        scenario.scheduler.runFor(commitCount * commitMillis * MILLI);
+        handledQueues.clear();
+
+        scenario.scheduler.runFor(commitCount * commitMillis * MILLI);
+
+        System.out.println("RESULT " + isShared + partitionCount + " " + commitMillis + " " + 1.0 * maxLeased * commitCount / handledQueues.size() + handledPartitions);
+        assertTrue(handledQueues.size() > maxLeased * commitCount / 2, handledQueues::toString);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leasesTheNextTaskInTheCommitOfTheCompletion(boolean isShared) {
+        scenario.createQueueWithTasks(PAYOUTS, 1, createLimit(isShared, 1), 0);
+        startWorker(PAYOUTS, 8, 20);
+        scenario.enqueueToQueue(PAYOUTS, 30);
+        scenario.runUntil(() -> handledQueues.size() >= 5);
+        List<Long> leasedCounts = new ArrayList<>();
+
+        scenario.runUntil(() -> {
+            leasedCounts.add(countCommittedLeases(30));
+            return handledQueues.size() == 30;
+        });
+
+        assertEquals(List.of(1L), leasedCounts.stream().distinct().toList());
+    }
+
+    @Test
+    void takesPermitsFromAShardThatReusesAllOfThem() {
+        QueueSettings.Builder settings = createLimit(true, 8);
+        scenario.createQueueWithTasks(PAYOUTS, 1, settings, 600);
+        scenario.createQueueWithTasks(REFUNDS, 1, settings, 300);
+        startWorker(PAYOUTS, 20, 50);
+        scenario.scheduler.runFor(SECOND);
+        handledQueues.clear();
+
+        startWorker(REFUNDS, 20, 50);
+        scenario.scheduler.runFor(SECOND);
+
+        assertTrue(handledQueues.count(REFUNDS) >= 60 && handledQueues.count(PAYOUTS) >= 60, handledQueues::toString);
     }
 
     @ParameterizedTest
@@ -178,6 +231,12 @@ class LeaseLimitScenarioTest {
         request.getSetRateLimitBuilder().setRateLimit("bank").setMaxLeased(maxLeased);
         scenario.callSuccessfully(request);
         return QueueSettings.newBuilder().setRateLimit("bank");
+    }
+
+    private long countCommittedLeases(int taskCount) {
+        return IntStream.range(0, taskCount)
+                .filter(index -> scenario.getRecord(PAYOUTS + "-" + index).getState() == TaskState.LEASED)
+                .count();
     }
 
     private List<LeasedTask> pollTasks(int maxTasks, long waitMillis, long leaseMillis) {

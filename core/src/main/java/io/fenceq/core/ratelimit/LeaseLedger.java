@@ -14,6 +14,7 @@ import io.fenceq.core.proto.VersionedRate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +26,8 @@ import java.util.Set;
  * permit may have become a lease: only a later report of the same shard lowers a count. See journal/concurrency-limits.md.
  *
  * <p>Invariant: once a shard has reported, its holders' counts cover its leases and all permits that can still become one. A
- * permit is granted only while all shards have reported and the sum of the counts is below {@code maxLeased}.
+ * permit is granted only while all shards have reported and the sum of the counts is below {@code maxLeased}. A shard
+ * may reuse its {@link FreedPermits} only if that sum has not been above {@code maxLeased}.
  */
 public final class LeaseLedger {
     public static final int MAX_LEASED = 1_000_000;
@@ -126,7 +128,11 @@ public final class LeaseLedger {
         waiters.settleGrant(holderId, previous.getGrantedCount(), request.getReturnedCount(), shardNanos, response);
         if (request.getRequestedCount() > 0) grantPermits(holderId, request.getRequestedCount(), shardNanos, response);
         putHolder(holder.setGrantedCount(response.getGrantedCount()));
-        return response.build();
+        int reusableCount = computeReusableCount(waiters.listReservations(shardNanos));
+        putHolder(holder.setReusableCount(reusableCount));
+        return response.setReusableCount(reusableCount)
+                .setIsMostlyFree(2 * countFreePermits() > rate.getMaxLeased())
+                .build();
     }
 
     /** Returns the notices that are due after a request. The caller sets their limit. */
@@ -146,10 +152,13 @@ public final class LeaseLedger {
                 notices.add(LeaseLimitNotice.newBuilder().setHolderId(waiterId).setHasPermit(true));
         }
         if (waiterIds.size() <= freeCount) return notices;
+        int reusableCount = computeReusableCount(waiterIds);
         holdersById.replaceAll((id, holder) -> {
-            if (shardNanos < holder.getStaleNanos()) return holder;
+            boolean keepsTooMany = Math.min(countPermits(holder), holder.getReusableCount()) > reusableCount;
+            if (!keepsTooMany && shardNanos < holder.getStaleNanos()) return holder;
             notices.add(LeaseLimitNotice.newBuilder().setHolderId(id));
             return holder.toBuilder()
+                    .setReusableCount(Math.min(holder.getReusableCount(), reusableCount))
                     .setStaleNanos(shardNanos + REPORT_INTERVAL_NANOS)
                     .build();
         });
@@ -187,10 +196,39 @@ public final class LeaseLedger {
         waiters.reserveGrant(holderId, shardNanos, Math.min(MAX_RETRY_DELAY_NANOS, delayNanos), response);
     }
 
+    /**
+     * Returns how many permits each shard may keep. While waiters lack permits, that is their max-min fair share: the other holders
+     * need only what they have. Once every waiter has that share, the remainder of the division may be kept too.
+     */
+    private int computeReusableCount(List<Long> waiterIds) {
+        long freeCount = rate.getMaxLeased() - countUsedPermits();
+        if (!uncountedShards.isEmpty() || freeCount < 0) return 0;
+        if (waiterIds.size() <= freeCount) return rate.getMaxLeased();
+        Map<Long, Holder> otherHolders = new HashMap<>(holdersById);
+        long minWaiterCount = Long.MAX_VALUE;
+        for (long waiterId : waiterIds) {
+            Holder waiter = otherHolders.remove(waiterId);
+            minWaiterCount = Math.min(minWaiterCount, waiter == null ? 0 : countPermits(waiter));
+        }
+        long remainingCount = rate.getMaxLeased();
+        int claimantCount = waiterIds.size() + otherHolders.size();
+        for (long count : otherHolders.values().stream().mapToLong(LeaseLedger::countPermits).sorted().toArray()) {
+            if (count > remainingCount / claimantCount) break;
+            remainingCount -= count;
+            claimantCount--;
+        }
+        int shareCount = (int) (remainingCount / claimantCount);
+        return shareCount > 0 && minWaiterCount >= shareCount ? shareCount + 1 : shareCount;
+    }
+
     private long countFreePermits() {
+        return Math.max(0, rate.getMaxLeased() - countUsedPermits());
+    }
+
+    private long countUsedPermits() {
         long usedCount = 0;
         for (Holder holder : holdersById.values()) usedCount += countPermits(holder);
-        return Math.max(0, rate.getMaxLeased() - usedCount);
+        return usedCount;
     }
 
     private void putHolder(Holder.Builder builder) {

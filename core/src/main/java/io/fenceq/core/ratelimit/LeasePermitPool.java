@@ -6,7 +6,7 @@ import io.fenceq.core.proto.PermitRequest;
 import io.fenceq.core.proto.PermitResponse;
 import java.util.Optional;
 
-/** The permits that one shard holds from one {@link LeaseLedger}. Each request also reports the shard's leases. */
+/** The permits that one shard holds from one {@link LeaseLedger}. Each request also reports the shard's leases. The regular pool also has the {@link FreedPermits}. */
 final class LeasePermitPool extends PermitPool {
     /** Lets the credits that the end of a lease attracts arrive, so that one request reports that end and asks for a permit. */
     private static final long REPORT_DELAY_NANOS = MILLISECOND;
@@ -44,6 +44,23 @@ final class LeasePermitPool extends PermitPool {
     }
 
     @Override
+    boolean hasPermit() {
+        return hasGrantedPermit() || (!isForSkipped && leases.freedPermits.hasPermit());
+    }
+
+    @Override
+    boolean hasPermitDuringStall() {
+        return hasPermit();
+    }
+
+    @Override
+    HeldPermit takePermit() {
+        if (hasGrantedPermit()) return super.takePermit();
+        if (leases.freedPermits.needsRenewal() && !isRequestInFlight()) requestReport();
+        return leases.freedPermits.takePermit();
+    }
+
+    @Override
     void release() {
         limiterCount--;
     }
@@ -67,6 +84,7 @@ final class LeasePermitPool extends PermitPool {
         if (response.isEmpty()) scheduleReport(FAILURE_RETRY_DELAY_NANOS);
         else leases.isCounted = !response.get().getIsUnlimited();
         if (!leases.isCurrent(request.getLimit())) discardUnusedPermits();
+        if (!isForSkipped && response.isPresent()) leases.allowReuse(request, response.get(), getLastRequestNanos());
         if (isWoken) endRetryDelay();
     }
 

@@ -8,6 +8,7 @@ import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.LeaseLimitNotice;
 import io.fenceq.core.proto.LimitReference;
 import io.fenceq.core.proto.PermitRequest;
+import io.fenceq.core.proto.PermitResponse;
 
 /**
  * The leases of one shard under one limit, and the pools that report them.
@@ -19,6 +20,7 @@ final class LimitedLeases {
     private static final long IDLE_TIMEOUT_NANOS = 5 * SECOND;
 
     final ShardLeaseLimits shard;
+    final FreedPermits freedPermits;
 
     /** False once the ledger has answered that a shared limit has only a rate. The leases are then counted, but not reported. */
     boolean isCounted;
@@ -27,13 +29,20 @@ final class LimitedLeases {
     private final LeasePermitPool skippedPool;
     private final Timers.Timer removalTimer;
     private LimitReference limit;
+    /** Includes the ended leases whose permits are kept or not yet released. */
     private long leasedCount;
+    /** The part of {@link #leasedCount} that is released once its end is committed. */
+    private long releasingCount;
+    /** An earlier request has not reported the current limit, or a lease that began without a permit. */
+    private long minReuseSequence;
+
     private long lastUseNanos;
 
     LimitedLeases(ShardLeaseLimits shard, LimitReference limit, Runnable removeLeases) {
         this.shard = shard;
         this.limit = limit;
         isCounted = limit.getSharedName().isEmpty();
+        freedPermits = new FreedPermits(this);
         regularPool = new LeasePermitPool(this, false);
         skippedPool = new LeasePermitPool(this, true);
         removalTimer = shard.pools.context.timers.create(() -> removeIfIdle(removeLeases));
@@ -45,6 +54,7 @@ final class LimitedLeases {
         removalTimer.scheduleWithin(IDLE_TIMEOUT_NANOS);
         if (knownLimit.getRate().getVersion() <= limit.getRate().getVersion()) return;
         limit = knownLimit;
+        endReuse();
         regularPool.discardUnusedPermits();
         regularPool.wake();
     }
@@ -62,20 +72,51 @@ final class LimitedLeases {
     /** Adds leases that no ledger may know, after a takeover or a change of settings. */
     void addExistingLeases(long count) {
         leasedCount += count;
+        endReuse();
         regularPool.requestReport();
     }
 
     /** The permit of the new lease is still pending, if it has one. */
     void addNewLease() {
-        leasedCount++;
-        if (isCounted && !regularPool.hasPendingPermits() && !skippedPool.hasPendingPermits())
-            regularPool.requestReport();
+        boolean hasPermit = regularPool.hasPendingPermits() || skippedPool.hasPendingPermits() || freedPermits.hasTakenPermits();
+        if (hasPermit || !isCounted) leasedCount++;
+        else addExistingLeases(1);
+    }
+
+    /** A new lease has replaced the ended one whose permit it took. */
+    void removeReusedPermit() {
+        leasedCount--;
+    }
+
+    /** Returns the number of leases and of freed permits that the shard keeps. */
+    long countKeptPermits() {
+        return leasedCount - releasingCount;
+    }
+
+    void offerFreedPermit() {
+        regularPool.wakeNextLimiter();
+    }
+
+    /** A queue's own limit changes only with a report of each shard, but a shard does not learn when a shared one does. */
+    void allowReuse(PermitRequest request, PermitResponse response, long requestNanos) {
+        if (request.getSequence() < minReuseSequence) return;
+        freedPermits.allowReuse(
+                response,
+                limit.getSharedName().isEmpty() ? Long.MAX_VALUE : requestNanos + TokenBucket.PERMIT_VALIDITY_NANOS);
+    }
+
+    /** The leases count until {@link #endRelease}, because a next owner may still find them. */
+    void beginRelease(long count) {
+        releasingCount += count;
     }
 
     /** Call once the end of the leases is committed. */
-    void removeLeases(long count) {
+    void endRelease(long count) {
+        releasingCount -= count;
         leasedCount -= count;
-        checkState(leasedCount >= 0, "leasedCount=%s under the limit %s", leasedCount, limit);
+        checkState(
+                0 <= releasingCount && releasingCount <= leasedCount,
+                "releasingCount=%s and leasedCount=%s under the limit %s", releasingCount, leasedCount, limit);
         if (!isCounted) return;
         regularPool.requestReport();
         regularPool.wake();
@@ -99,6 +140,11 @@ final class LimitedLeases {
                 .setLeasedCount(Math.toIntExact(leasedCount));
         getPool(!pool.isForSkipped).reportUsedPermits();
         return limit.getSharedName().isEmpty() ? limit.getFirstShard() : Context.CATALOG_SHARD;
+    }
+
+    private void endReuse() {
+        minReuseSequence = shard.allocateSequence();
+        freedPermits.endReuse();
     }
 
     private LeasePermitPool getPool(boolean isForSkipped) {

@@ -45,7 +45,7 @@ public final class PartitionLimiter {
     private final int ownPoolCount;
     private final Runnable onAvailable;
     // One permit of each of the first pools.
-    private final List<PermitPool.Grant> reservedGrants = new ArrayList<>(2);
+    private final List<HeldPermit> reservedPermits = new ArrayList<>(2);
     private final Timers.Timer reservationTimer;
     private int pendingCount;
     private long progressNanos;
@@ -86,12 +86,14 @@ public final class PartitionLimiter {
     /** Returns a limiter for restoring an expired lease, which starts no attempt and so needs no permit of a rate. */
     public static PartitionLimiter createForRestoration(
             ShardLeaseLimits leaseLimits, QueueDescriptor queue, Runnable onAvailable) {
-        return new PartitionLimiter(leaseLimits, queue, /* includesRates= */ false, onAvailable);
+        // A permit can be freed in the middle of another operation.
+        Timers.Timer wakeTimer = leaseLimits.pools.context.timers.create(onAvailable);
+        return new PartitionLimiter(leaseLimits, queue, /* includesRates= */ false, () -> wakeTimer.scheduleWithin(0));
     }
 
     /** Returns false if a limit is known to be exhausted; {@code onAvailable} then runs when that may have changed. */
     public boolean isAvailable() {
-        if (isStalled()) return false;
+        if (isStalled() && !getRemainingPools().stream().allMatch(PermitPool::hasPermitDuringStall)) return false;
         updateSharedPools();
         leavePoolIfSkipped();
         for (PermitPool pool : getRemainingPools()) {
@@ -111,10 +113,10 @@ public final class PartitionLimiter {
                 requestPermits(pool, demandCount, maxWaitNanos);
                 return null;
             }
-            reservedGrants.add(pool.takePermit(this));
+            reservedPermits.add(pool.takePermit(this));
         }
-        var permit = new Permit(new ArrayList<>(reservedGrants));
-        reservedGrants.clear();
+        var permit = new Permit(new ArrayList<>(reservedPermits));
+        reservedPermits.clear();
         reservationTimer.cancel();
         if (isSkipped) replaceSharedPools(/* isNowSkipped= */ false, hasSharedLeasePool);
         skipNanos = NEVER;
@@ -159,8 +161,8 @@ public final class PartitionLimiter {
         requestNanos = nowNanos;
         pool.requestPermits(this, demandCount, creditWaitEndNanos);
         // Ends early enough for a lease to finish its reads.
-        for (PermitPool.Grant grant : reservedGrants)
-            reservationTimer.scheduleBy(grant.getDeadlineNanos() - STALL_NANOS);
+        for (HeldPermit permit : reservedPermits)
+            reservationTimer.scheduleBy(permit.getDeadlineNanos() - STALL_NANOS);
     }
 
     private void cancelRetention() {
@@ -174,6 +176,11 @@ public final class PartitionLimiter {
         cancelReservation(0);
         pools.forEach(pool -> pool.cancelSuspension(this));
         pools.forEach(PermitPool::release);
+    }
+
+    /** A stalled partition waits in no pool, but can use a permit that one of its leases has freed. */
+    public void wakeIfStalled() {
+        if (isStalled()) wake();
     }
 
     void wake() {
@@ -219,14 +226,14 @@ public final class PartitionLimiter {
     }
 
     private List<PermitPool> getRemainingPools() {
-        return pools.subList(reservedGrants.size(), pools.size());
+        return pools.subList(reservedPermits.size(), pools.size());
     }
 
     /** Returns the reserved permits of the pools from {@code fromIndex} on. */
     private void cancelReservation(int fromIndex) {
-        while (reservedGrants.size() > fromIndex)
-            reservedGrants.remove(reservedGrants.size() - 1).endPermit(false);
-        if (reservedGrants.isEmpty()) reservationTimer.cancel();
+        while (reservedPermits.size() > fromIndex)
+            reservedPermits.remove(reservedPermits.size() - 1).endPermit(false);
+        if (reservedPermits.isEmpty()) reservationTimer.cancel();
     }
 
     /** A partition whose store does not answer would waste further permits, and then hand its leases out together. */
@@ -236,29 +243,29 @@ public final class PartitionLimiter {
 
     /** The right to start one lease while {@link #isValid}. It must be ended once. */
     public final class Permit {
-        private final List<PermitPool.Grant> grants;
+        private final List<HeldPermit> permits;
 
-        private Permit(List<PermitPool.Grant> grants) {
-            this.grants = grants;
+        private Permit(List<HeldPermit> permits) {
+            this.permits = permits;
         }
 
         public boolean isValid() {
             long nowNanos = allPools.context.getNanos();
-            return !isClosed && grants.stream().allMatch(grant -> nowNanos < grant.getDeadlineNanos());
+            return !isClosed && permits.stream().allMatch(permit -> nowNanos < permit.getDeadlineNanos());
         }
 
         /** Call once the lease is decided. Its shard counts it from then on. */
         public void recordLeaseStart() {
-            grants.removeIf(grant -> {
-                if (!(grant.getPool() instanceof LeasePermitPool)) return false;
-                grant.endPermit(true);
+            permits.removeIf(permit -> {
+                if (!permit.endsAtLeaseStart()) return false;
+                permit.endPermit(true);
                 return true;
             });
         }
 
         /** Call when the lease's commit has ended, or with {@code isUsed} false if no lease was started. */
         public void end(boolean isUsed) {
-            for (PermitPool.Grant grant : grants) grant.endPermit(isUsed);
+            for (HeldPermit permit : permits) permit.endPermit(isUsed);
             boolean wasStalled = isStalled();
             pendingCount--;
             progressNanos = allPools.context.getNanos();

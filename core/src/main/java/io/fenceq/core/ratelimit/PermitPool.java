@@ -81,7 +81,14 @@ abstract class PermitPool {
     /** A limiter no longer uses this pool. */
     abstract void release();
 
+    /** Returns whether it has a permit that a partition may use although its commits have stalled. */
+    abstract boolean hasPermitDuringStall();
+
     boolean hasPermit() {
+        return hasGrantedPermit();
+    }
+
+    final boolean hasGrantedPermit() {
         return unusedCount > 0 && context.getNanos() < keepDeadlineNanos;
     }
 
@@ -150,14 +157,27 @@ abstract class PermitPool {
         return grant.requestNanos;
     }
 
-    /** Takes a permit, and returns the grant that it belongs to. */
-    Grant takePermit(PartitionLimiter limiter) {
-        checkState(unusedCount > 0, "no permit is left");
+    final HeldPermit takePermit(PartitionLimiter limiter) {
         maxServedTurn = Math.max(maxServedTurn, limiter.turn);
+        return takePermit();
+    }
+
+    HeldPermit takePermit() {
+        checkState(unusedCount > 0, "no permit is left");
         unusedCount--;
         grant.pendingCount++;
         pendingGrants.add(grant);
         return grant;
+    }
+
+    /** Wakes the waiting limiter with the lowest turn at once. The timer wakes the others if the permit stays unused. */
+    final void wakeNextLimiter() {
+        boolean isAwaitingFirst = !awaitingLimiters.isEmpty()
+                && (suspendedLimiters.isEmpty() || awaitingLimiters.firstKey() < suspendedLimiters.firstKey());
+        if (!isAwaitingFirst) wakeLimiters(suspendedLimiters, 1);
+        else if (awaitingLimiters.size() > 1) wakeLimiters(awaitingLimiters, 1);
+        else wakeAwaitingLimiters();
+        if (!suspendedLimiters.isEmpty()) timer.scheduleWithin(MILLISECOND);
     }
 
     private int countPendingPermits() {
@@ -170,7 +190,7 @@ abstract class PermitPool {
     }
 
     private void advance() {
-        if (hasPermit()) {
+        if (hasGrantedPermit()) {
             timer.scheduleBy(keepDeadlineNanos);
         } else if (!isRequestInFlight) {
             long requestNanos =
@@ -250,7 +270,7 @@ abstract class PermitPool {
     }
 
     /** The permits of one request. */
-    final class Grant {
+    private final class Grant implements HeldPermit {
         private final long requestNanos;
         // Reserved, or taken for leases that are not committed yet.
         private int pendingCount;
@@ -259,16 +279,18 @@ abstract class PermitPool {
             this.requestNanos = requestNanos;
         }
 
-        /** Returns the time before which a lease must start. */
-        long getDeadlineNanos() {
+        @Override
+        public long getDeadlineNanos() {
             return requestNanos + TokenBucket.PERMIT_VALIDITY_NANOS;
         }
 
-        PermitPool getPool() {
-            return PermitPool.this;
+        @Override
+        public boolean endsAtLeaseStart() {
+            return PermitPool.this instanceof LeasePermitPool;
         }
 
-        void endPermit(boolean isUsed) {
+        @Override
+        public void endPermit(boolean isUsed) {
             checkState(pendingCount > 0, "no permit is pending");
             if (!isUsed && this == grant) unusedCount++;
             else if (!isUsed) outdatedCount++;

@@ -22,6 +22,7 @@ final class RatePermitPool extends PermitPool {
     private long sequence;
     private boolean isHolder;
     private boolean hasMaxLeased;
+    private boolean isUnlimited;
 
     /** Until then, the bucket may reserve a grant for {@link #holderId}. */
     private long waiterExpiryNanos;
@@ -57,6 +58,11 @@ final class RatePermitPool extends PermitPool {
     }
 
     @Override
+    boolean hasPermitDuringStall() {
+        return isUnlimited && hasPermit();
+    }
+
+    @Override
     long getReportNanos() {
         if (!isHolder) return NO_REPORT;
         return hasUnusedPermits() || !hasPendingPermits() ? 0 : getLastRequestNanos() + RENEWAL_PERIOD_NANOS;
@@ -71,7 +77,8 @@ final class RatePermitPool extends PermitPool {
     @Override
     void onResponse(PermitRequest request, Optional<PermitResponse> response) {
         PermitResponse result = response.orElse(PermitResponse.getDefaultInstance());
-        isHolder = !result.getIsUnlimited() && (result.getGrantedCount() > 0 || request.getPendingCount() > 0);
+        isUnlimited = result.getIsUnlimited();
+        isHolder = !isUnlimited && (result.getGrantedCount() > 0 || request.getPendingCount() > 0);
         if (response.isPresent()) hasMaxLeased = result.getHasMaxLeased();
         waiterExpiryNanos =
                 context.getNanos() + (response.isPresent() ? result.getReservationNanos() : FAILURE_RETRY_DELAY_NANOS);

@@ -49,9 +49,18 @@ public final class ShardLeaseLimits {
         forEachLimit(queue, LimitedLeases::addNewLease);
     }
 
-    /** The leases count until the open commit is confirmed, because a next owner may still find them. */
+    /** The shard's next lease may take the permit of the ended one. */
+    public void endLease(QueueDescriptor queue) {
+        forEachLimit(queue, leases -> leases.freedPermits.addPermit());
+    }
+
+    /** Removes leases that continue under other settings. */
     public void removeLeases(QueueDescriptor queue, long count) {
-        if (count > 0) forEachLimit(queue, leases -> tenure.afterCommit(() -> leases.removeLeases(count)));
+        if (count == 0) return;
+        forEachLimit(queue, leases -> {
+            leases.beginRelease(count);
+            tenure.afterCommit(() -> leases.endRelease(count));
+        });
     }
 
     public void handleNotice(LeaseLimitNotice notice) {

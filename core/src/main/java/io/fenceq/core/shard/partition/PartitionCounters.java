@@ -37,7 +37,7 @@ public final class PartitionCounters {
         taskCounts[to.getNumber()]++;
         if ((from == TaskState.LEASED) != (to == TaskState.LEASED) && partition.hasLimitedLeases()) {
             if (to == TaskState.LEASED) partition.partitions.leaseLimits.addNewLease(partition.getDescriptor());
-            else partition.partitions.leaseLimits.removeLeases(partition.getDescriptor(), 1);
+            else partition.readyTasks.onLimitedLeaseEnded();
         }
         if (!hasUnfinishedTasks()) maxBodyKibibytes = 0;
         partition.markChanged();

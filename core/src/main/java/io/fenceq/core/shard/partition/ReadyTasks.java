@@ -201,6 +201,11 @@ public final class ReadyTasks {
         partitions.listener.onTasksReady(partition);
     }
 
+    void onLimitedLeaseEnded() {
+        partitions.leaseLimits.endLease(partition.getDescriptor());
+        if (limiter != null) limiter.wakeIfStalled();
+    }
+
     void onSettingsChanged() {
         closeLimiter();
         notifyListener();

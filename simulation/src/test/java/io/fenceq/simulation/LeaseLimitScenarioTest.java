@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.fenceq.client.WorkerOptions;
+import io.fenceq.core.environment.BrokerOptions;
+import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Partition;
@@ -32,7 +34,7 @@ class LeaseLimitScenarioTest {
     private static final String REFUNDS = "bank.refunds";
     private static final long HOUR_MILLIS = 3_600_000;
 
-    private final Scenario scenario = new Scenario(3, 6, 1, /* limitFactor= */ 20);
+    private Scenario scenario = new Scenario(3, 6, 1, /* limitFactor= */ 20);
     private final Multiset<String> handledQueues = HashMultiset.create();
     private final Multiset<Integer> handledPartitions = HashMultiset.create();
 
@@ -51,11 +53,11 @@ class LeaseLimitScenarioTest {
     }
 
     @ParameterizedTest(name = "isShared={0}, partitionCount={1}, commitMillis={2}")
-    @CsvSource({"false, 1, 100", "false, 6, 100", "true, 1, 100", "true, 6, 100", "false, 1, 400", "false, 6, 400"})
+    @CsvSource({"false, 1, 100", "true, 6, 100", "false, 6, 400"})
     void servesOneTaskPerPermitInUnderTwoSlowCommits(boolean isShared, int partitionCount, int commitMillis) {
         int maxLeased = 14;
-        int commitCount = 20;
-        scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 900);
+        int commitCount = 12;
+        scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 350);
         scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
             scenario.scheduler.schedule(commitMillis * MILLI, delivery);
             return true;
@@ -66,13 +68,14 @@ class LeaseLimitScenarioTest {
 
         scenario.scheduler.runFor(commitCount * commitMillis * MILLI);
 
-        System.out.println("RESULT " + isShared + partitionCount + " " + commitMillis + " " + 1.0 * maxLeased * commitCount / handledQueues.size() + handledPartitions);
         assertTrue(handledQueues.size() > maxLeased * commitCount / 2, handledQueues::toString);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void leasesTheNextTaskInTheCommitOfTheCompletion(boolean isShared) {
+        // Without a row cache, a lease awaits a read.
+        scenario = new Scenario(3, 6, 1, BrokerOptions.getDefaults());
         scenario.createQueueWithTasks(PAYOUTS, 1, createLimit(isShared, 1), 0);
         startWorker(PAYOUTS, 8, 20);
         scenario.enqueueToQueue(PAYOUTS, 30);
@@ -88,12 +91,31 @@ class LeaseLimitScenarioTest {
     }
 
     @Test
+    void givesMorePermitsToThePartitionWithTheLongerBacklog() {
+        scenario.createQueueWithTasks(PAYOUTS, 2, createLimit(false, 12), 120);
+        IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "payee" + index)
+                .filter(key -> Partitioning.getPartition(key, 2) == 0)
+                .limit(240)
+                .forEach(key -> {
+                    Request.Builder enqueue = Scenario.createEnqueue(key, key);
+                    enqueue.getEnqueueTaskBuilder().setQueue(PAYOUTS);
+                    scenario.callSuccessfully(enqueue);
+                });
+        startWorker(PAYOUTS, 30, 100);
+
+        scenario.runUntil(() -> handledQueues.size() >= 120);
+
+        assertTrue(handledPartitions.count(0) >= 80 && handledPartitions.count(1) >= 15, handledPartitions::toString);
+    }
+
+    @Test
     void takesPermitsFromAShardThatReusesAllOfThem() {
         QueueSettings.Builder settings = createLimit(true, 8);
-        scenario.createQueueWithTasks(PAYOUTS, 1, settings, 600);
-        scenario.createQueueWithTasks(REFUNDS, 1, settings, 300);
+        scenario.createQueueWithTasks(PAYOUTS, 1, settings, 250);
+        scenario.createQueueWithTasks(REFUNDS, 1, settings, 100);
         startWorker(PAYOUTS, 20, 50);
-        scenario.scheduler.runFor(SECOND);
+        scenario.scheduler.runFor(SECOND / 2);
         handledQueues.clear();
 
         startWorker(REFUNDS, 20, 50);

@@ -78,10 +78,12 @@ final class Scenario {
 
     /** {@code limitFactor} multiplies the limits on memory. */
     Scenario(int brokerCount, int shardCount, int storeGroupCount, double limitFactor) {
+        this(brokerCount, shardCount, storeGroupCount, OPTIONS.scaleLimits(limitFactor));
+    }
+
+    Scenario(int brokerCount, int shardCount, int storeGroupCount, BrokerOptions options) {
         cluster = new SimulatedCluster(
-                scheduler,
-                new SimulatedCluster.Topology(
-                        brokerCount, shardCount, storeGroupCount, OPTIONS.scaleLimits(limitFactor)));
+                scheduler, new SimulatedCluster.Topology(brokerCount, shardCount, storeGroupCount, options));
         store = cluster.getStore();
         runUntil(() -> cluster.isSettled()
                 && cluster.getBrokers().get(0).getCore().getStatus().members().size() == brokerCount);

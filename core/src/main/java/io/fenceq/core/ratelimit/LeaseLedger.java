@@ -14,12 +14,12 @@ import io.fenceq.core.proto.VersionedRate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongToIntFunction;
 
 /**
  * Grants the permits of one limit on leased tasks. Its holders are the two pools of each shard. Nothing expires, because a
@@ -49,6 +49,7 @@ public final class LeaseLedger {
     private final WaiterQueue waiters = new WaiterQueue();
     private VersionedRate rate = VersionedRate.getDefaultInstance();
     private long historyId;
+    private boolean isShared;
     private BitSet uncountedShards = new BitSet();
 
     // These only space notices and retries, and are not stored.
@@ -91,6 +92,7 @@ public final class LeaseLedger {
      * {@code limit}, which may have leases that began without a permit.
      */
     public void updateLimit(LimitReference limit, int shardCount, long currentHistoryId, long shardNanos) {
+        isShared = !limit.getSharedName().isEmpty();
         if (currentHistoryId != historyId) {
             historyId = currentHistoryId;
             rate = VersionedRate.getDefaultInstance();
@@ -112,6 +114,7 @@ public final class LeaseLedger {
                 .setTenureEpoch(request.getLeases().getTenureEpoch())
                 .setSequence(request.getSequence())
                 .setLeasedCount(request.getLeases().getLeasedCount())
+                .setReadyCount(request.getLeases().getReadyCount())
                 .setPendingCount(request.getPendingCount())
                 .setStaleNanos(shardNanos + REPORT_INTERVAL_NANOS);
         Holder previous = holdersById.getOrDefault(holderId, Holder.getDefaultInstance());
@@ -128,7 +131,7 @@ public final class LeaseLedger {
         waiters.settleGrant(holderId, previous.getGrantedCount(), request.getReturnedCount(), shardNanos, response);
         if (request.getRequestedCount() > 0) grantPermits(holderId, request.getRequestedCount(), shardNanos, response);
         putHolder(holder.setGrantedCount(response.getGrantedCount()));
-        int reusableCount = computeReusableCount(waiters.listReservations(shardNanos));
+        int reusableCount = computeReusableCounts(shardNanos).applyAsInt(holderId);
         putHolder(holder.setReusableCount(reusableCount));
         return response.setReusableCount(reusableCount)
                 .setIsMostlyFree(2 * countFreePermits() > rate.getMaxLeased())
@@ -152,8 +155,9 @@ public final class LeaseLedger {
                 notices.add(LeaseLimitNotice.newBuilder().setHolderId(waiterId).setHasPermit(true));
         }
         if (waiterIds.size() <= freeCount) return notices;
-        int reusableCount = computeReusableCount(waiterIds);
+        LongToIntFunction reusableCounts = computeReusableCounts(shardNanos);
         holdersById.replaceAll((id, holder) -> {
+            int reusableCount = reusableCounts.applyAsInt(id);
             boolean keepsTooMany = Math.min(countPermits(holder), holder.getReusableCount()) > reusableCount;
             if (!keepsTooMany && shardNanos < holder.getStaleNanos()) return holder;
             notices.add(LeaseLimitNotice.newBuilder().setHolderId(id));
@@ -196,29 +200,13 @@ public final class LeaseLedger {
         waiters.reserveGrant(holderId, shardNanos, Math.min(MAX_RETRY_DELAY_NANOS, delayNanos), response);
     }
 
-    /**
-     * Returns how many permits each shard may keep. While waiters lack permits, that is their max-min fair share: the other holders
-     * need only what they have. Once every waiter has that share, the remainder of the division may be kept too.
-     */
-    private int computeReusableCount(List<Long> waiterIds) {
+    /** Returns how many permits each holder may keep, by its ID. */
+    private LongToIntFunction computeReusableCounts(long shardNanos) {
         long freeCount = rate.getMaxLeased() - countUsedPermits();
-        if (!uncountedShards.isEmpty() || freeCount < 0) return 0;
-        if (waiterIds.size() <= freeCount) return rate.getMaxLeased();
-        Map<Long, Holder> otherHolders = new HashMap<>(holdersById);
-        long minWaiterCount = Long.MAX_VALUE;
-        for (long waiterId : waiterIds) {
-            Holder waiter = otherHolders.remove(waiterId);
-            minWaiterCount = Math.min(minWaiterCount, waiter == null ? 0 : countPermits(waiter));
-        }
-        long remainingCount = rate.getMaxLeased();
-        int claimantCount = waiterIds.size() + otherHolders.size();
-        for (long count : otherHolders.values().stream().mapToLong(LeaseLedger::countPermits).sorted().toArray()) {
-            if (count > remainingCount / claimantCount) break;
-            remainingCount -= count;
-            claimantCount--;
-        }
-        int shareCount = (int) (remainingCount / claimantCount);
-        return shareCount > 0 && minWaiterCount >= shareCount ? shareCount + 1 : shareCount;
+        if (!uncountedShards.isEmpty() || freeCount < 0) return holderId -> 0;
+        List<Long> waiterIds = waiters.listReservations(shardNanos);
+        if (waiterIds.size() <= freeCount) return holderId -> rate.getMaxLeased();
+        return new PermitShares(rate.getMaxLeased(), isShared, holdersById, waiterIds)::computeReusableCount;
     }
 
     private long countFreePermits() {
@@ -237,7 +225,7 @@ public final class LeaseLedger {
         else holdersById.put(holder.getId(), holder);
     }
 
-    private static long countPermits(Holder holder) {
+    static long countPermits(Holder holder) {
         return (long) holder.getLeasedCount() + holder.getPendingCount() + holder.getGrantedCount();
     }
 }

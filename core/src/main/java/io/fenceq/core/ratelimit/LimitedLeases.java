@@ -3,6 +3,7 @@ package io.fenceq.core.ratelimit;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.SECOND;
 
+import com.google.common.primitives.Ints;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.LeaseLimitNotice;
@@ -24,6 +25,9 @@ final class LimitedLeases {
 
     /** False once the ledger has answered that a shared limit has only a rate. The leases are then counted, but not reported. */
     boolean isCounted;
+
+    /** Under a queue's own limit, the ready tasks of its partition at the latest attempt to lease one. */
+    long readyCount;
 
     private final LeasePermitPool regularPool;
     private final LeasePermitPool skippedPool;
@@ -137,6 +141,7 @@ final class LimitedLeases {
                 .setSequence(shard.allocateSequence())
                 .getLeasesBuilder()
                 .setTenureEpoch(shard.tenure.getTenureEpoch())
+                .setReadyCount(Ints.saturatedCast(readyCount))
                 .setLeasedCount(Math.toIntExact(leasedCount));
         getPool(!pool.isForSkipped).reportUsedPermits();
         return limit.getSharedName().isEmpty() ? limit.getFirstShard() : Context.CATALOG_SHARD;

@@ -43,6 +43,7 @@ public final class PartitionLimiter {
     private final List<PermitPool> pools = new ArrayList<>(2);
 
     private final int ownPoolCount;
+    private final @Nullable LimitedLeases ownLeases;
     private final Runnable onAvailable;
     // One permit of each of the first pools.
     private final List<HeldPermit> reservedPermits = new ArrayList<>(2);
@@ -69,8 +70,8 @@ public final class PartitionLimiter {
         this.onAvailable = onAvailable;
         QueueSettings settings = queue.getSettings();
         if (includesRates && settings.getMaxDispatchPerSecond() > 0) pools.add(allPools.acquireOwnPool(queue));
-        if (settings.getMaxLeased() > 0)
-            pools.add(leaseLimits.getOwnLeases(queue).acquirePool(false));
+        ownLeases = settings.getMaxLeased() > 0 ? leaseLimits.getOwnLeases(queue) : null;
+        if (ownLeases != null) pools.add(ownLeases.acquirePool(false));
         ownPoolCount = pools.size();
         if (!settings.getRateLimit().isEmpty()) addSharedPools(/* includesLeases= */ !includesRates, includesRates);
         turn = allPools.allocateTurn();
@@ -103,6 +104,11 @@ public final class PartitionLimiter {
             }
         }
         return true;
+    }
+
+    /** The partitions of a queue divide its limit on leased tasks by their backlogs. */
+    public void setReadyCount(long readyCount) {
+        if (ownLeases != null) ownLeases.readyCount = readyCount;
     }
 
     /** Returns a permit, or requests {@code demandCount} permits and returns null; {@code onAvailable} then runs soon, or for a rare credit within {@code maxWaitNanos}. */

@@ -91,6 +91,7 @@ public final class ReadyTasks {
         PagedIndex index = readyIndex.getEntries();
         Permit permit = null;
         if (partition.hasRateLimit() && index.peekFirst() != null) {
+            getLimiter().setReadyCount(countTasks());
             permit = getLimiter()
                     .tryAcquirePermit(
                             Math.min(countTasks(), grant.getPull().getCredits()),

@@ -56,8 +56,8 @@ class LeaseLimitScenarioTest {
     @CsvSource({"false, 1, 100", "true, 6, 100", "false, 6, 400"})
     void servesOneTaskPerPermitInUnderTwoSlowCommits(boolean isShared, int partitionCount, int commitMillis) {
         int maxLeased = 14;
-        int commitCount = 12;
-        scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 350);
+        int commitCount = 20;
+        scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 560);
         scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
             scenario.scheduler.schedule(commitMillis * MILLI, delivery);
             return true;

@@ -18,7 +18,7 @@ final class FreedPermits {
     /** How long after its commit a permit waits for a ready task and a worker's credit. */
     private static final long MIN_KEEP_NANOS = 50 * MILLISECOND;
 
-    /** The same, while most permits of the limit are free. */
+    /** The same, while most permits of the limit are free, or its partition has a backlog and so awaits only a credit. */
     private static final long MAX_KEEP_NANOS = SECOND;
 
     private static final long UNCOMMITTED = Long.MAX_VALUE;
@@ -45,7 +45,7 @@ final class FreedPermits {
     void allowReuse(PermitResponse response, long deadlineNanos) {
         reusableCount = response.getReusableCount();
         reuseDeadlineNanos = deadlineNanos;
-        keepNanos = response.getIsMostlyFree() ? MAX_KEEP_NANOS : MIN_KEEP_NANOS;
+        keepNanos = response.getIsMostlyFree() || leases.readyCount > 1 ? MAX_KEEP_NANOS : MIN_KEEP_NANOS;
         releaseExpiredPermits();
     }
 

@@ -58,10 +58,7 @@ class LeaseLimitScenarioTest {
         int maxLeased = 14;
         int commitCount = 20;
         scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 560);
-        scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
-            scenario.scheduler.schedule(commitMillis * MILLI, delivery);
-            return true;
-        });
+        delayCommits(commitMillis);
         startWorker(PAYOUTS, 60, 10);
         scenario.scheduler.runFor(commitCount * commitMillis * MILLI);
         handledQueues.clear();
@@ -107,6 +104,19 @@ class LeaseLimitScenarioTest {
         scenario.runUntil(() -> handledQueues.size() >= 120);
 
         assertTrue(handledPartitions.count(0) >= 80 && handledPartitions.count(1) >= 15, handledPartitions::toString);
+    }
+
+    @Test
+    void servesLimitedQueueAsOftenAsAnotherWhileCommitsAreSlowAndSlotsAreScarce() {
+        scenario.createQueueWithTasks(PAYOUTS, 3, createLimit(false, 60), 40);
+        scenario.createQueueWithTasks(REFUNDS, 3, QueueSettings.newBuilder(), 40);
+        scenario.createQueueWithTasks("bank.wires", 3, QueueSettings.newBuilder().setPriority(1), 250);
+        delayCommits(400);
+        startWorker("bank.*", 10, 10);
+
+        scenario.runUntil(() -> handledQueues.count("bank.wires") >= 200);
+
+        assertTrue(2 * handledQueues.count(PAYOUTS) > handledQueues.count(REFUNDS), handledQueues::toString);
     }
 
     @Test
@@ -253,6 +263,13 @@ class LeaseLimitScenarioTest {
         request.getSetRateLimitBuilder().setRateLimit("bank").setMaxLeased(maxLeased);
         scenario.callSuccessfully(request);
         return QueueSettings.newBuilder().setRateLimit("bank");
+    }
+
+    private void delayCommits(long delayMillis) {
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
+            scenario.scheduler.schedule(delayMillis * MILLI, delivery);
+            return true;
+        });
     }
 
     private long countCommittedLeases(int taskCount) {

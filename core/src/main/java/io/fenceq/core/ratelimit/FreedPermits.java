@@ -18,8 +18,11 @@ final class FreedPermits {
     /** How long after its commit a permit waits for a ready task and a worker's credit. */
     private static final long MIN_KEEP_NANOS = 50 * MILLISECOND;
 
-    /** The same, while most permits of the limit are free, or its partition has a backlog and so awaits only a credit. */
-    private static final long MAX_KEEP_NANOS = SECOND;
+    /** The same, while most permits of the limit are free. */
+    private static final long SPARE_KEEP_NANOS = SECOND;
+
+    /** The same for a partition with a backlog, which awaits only its turn at a busy worker. */
+    private static final long BACKLOG_KEEP_NANOS = 10 * SECOND;
 
     private static final long UNCOMMITTED = Long.MAX_VALUE;
 
@@ -32,7 +35,7 @@ final class FreedPermits {
 
     private int reusableCount;
     private long reuseDeadlineNanos;
-    private long keepNanos;
+    private boolean isMostlyFree;
     private int takenCount;
 
     FreedPermits(LimitedLeases leases) {
@@ -45,7 +48,7 @@ final class FreedPermits {
     void allowReuse(PermitResponse response, long deadlineNanos) {
         reusableCount = response.getReusableCount();
         reuseDeadlineNanos = deadlineNanos;
-        keepNanos = response.getIsMostlyFree() || leases.readyCount > 1 ? MAX_KEEP_NANOS : MIN_KEEP_NANOS;
+        isMostlyFree = response.getIsMostlyFree();
         releaseExpiredPermits();
     }
 
@@ -57,6 +60,18 @@ final class FreedPermits {
     void addPermit() {
         var permit = new FreedPermit();
         leases.shard.tenure.afterCommit(permit::onCommitted);
+        permit.keepOrRelease();
+    }
+
+    /** Returns how many granted permits {@link #addGrantedPermit} may take. As a grant, they could expire before the backlog's next turn. */
+    long countAdoptablePermits() {
+        return leases.hasBacklog() ? Math.max(0, reusableCount - leases.countKeptPermits()) : 0;
+    }
+
+    /** The shard already counts the permit as a lease. */
+    void addGrantedPermit() {
+        var permit = new FreedPermit();
+        permit.onCommitted();
         permit.keepOrRelease();
     }
 
@@ -84,8 +99,14 @@ final class FreedPermits {
         return leases.countKeptPermits() <= reusableCount && context.getNanos() < reuseDeadlineNanos;
     }
 
+    private long getKeepNanos() {
+        if (leases.hasBacklog()) return BACKLOG_KEEP_NANOS;
+        return isMostlyFree ? SPARE_KEEP_NANOS : MIN_KEEP_NANOS;
+    }
+
     private void releaseExpiredPermits() {
         long nowNanos = context.getNanos();
+        long keepNanos = getKeepNanos();
         expiryTimer.cancel();
         while (!keptPermits.isEmpty() && (!isReuseAllowed() || keptPermits.getFirst().commitNanos <= nowNanos - keepNanos))
             keptPermits.removeFirst().release();
@@ -121,7 +142,7 @@ final class FreedPermits {
                 return;
             }
             keptPermits.addLast(this);
-            expiryTimer.scheduleWithin(keepNanos);
+            expiryTimer.scheduleWithin(getKeepNanos());
             leases.offerFreedPermit();
         }
 

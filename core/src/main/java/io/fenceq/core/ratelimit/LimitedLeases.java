@@ -26,7 +26,7 @@ final class LimitedLeases {
     /** False once the ledger has answered that a shared limit has only a rate. The leases are then counted, but not reported. */
     boolean isCounted;
 
-    /** Under a queue's own limit, the ready tasks of its partition at the latest attempt to lease one. */
+    /** Under a queue's own limit, the ready tasks of its partition at the latest start or end of a lease. */
     long readyCount;
 
     private final LeasePermitPool regularPool;
@@ -107,6 +107,15 @@ final class LimitedLeases {
         freedPermits.allowReuse(
                 response,
                 limit.getSharedName().isEmpty() ? Long.MAX_VALUE : requestNanos + TokenBucket.PERMIT_VALIDITY_NANOS);
+        for (int count = regularPool.removeUnusedPermits(freedPermits.countAdoptablePermits()); count > 0; count--) {
+            leasedCount++;
+            freedPermits.addGrantedPermit();
+        }
+    }
+
+    /** The latest attempt to lease a task may have taken one of {@link #readyCount}. */
+    boolean hasBacklog() {
+        return readyCount > 1;
     }
 
     /** The leases count until {@link #endRelease}, because a next owner may still find them. */

@@ -106,7 +106,7 @@ public final class PartitionLimiter {
         return true;
     }
 
-    /** The partitions of a queue divide its limit on leased tasks by their backlogs. */
+    /** Call before each attempt to lease a task, and at the end of a lease. The partitions of a queue divide its limit on leased tasks by their backlogs. */
     public void setReadyCount(long readyCount) {
         if (ownLeases != null) ownLeases.readyCount = readyCount;
     }

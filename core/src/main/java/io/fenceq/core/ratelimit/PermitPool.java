@@ -141,6 +141,13 @@ abstract class PermitPool {
         scheduleCheck();
     }
 
+    /** Removes up to {@code maxCount} unused permits of the latest grant, which then count as used, and returns their number. */
+    final int removeUnusedPermits(long maxCount) {
+        int count = (int) Math.min(unusedCount, maxCount);
+        unusedCount -= count;
+        return count;
+    }
+
     final boolean hasUnusedPermits() {
         return unusedCount + outdatedCount > 0;
     }

@@ -203,6 +203,7 @@ public final class ReadyTasks {
     }
 
     void onLimitedLeaseEnded() {
+        if (limiter != null) limiter.setReadyCount(countTasks());
         partitions.leaseLimits.endLease(partition.getDescriptor());
         if (limiter != null) limiter.wakeIfStalled();
     }

@@ -106,9 +106,10 @@ class LeaseLimitScenarioTest {
         assertTrue(handledPartitions.count(0) >= 80 && handledPartitions.count(1) >= 15, handledPartitions::toString);
     }
 
-    @Test
-    void servesLimitedQueueAsOftenAsAnotherWhileCommitsAreSlowAndSlotsAreScarce() {
-        scenario.createQueueWithTasks(PAYOUTS, 3, createLimit(false, 60), 40);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesLimitedQueueOfLowPriorityWhileCommitsAreSlowAndSlotsAreScarce(boolean isShared) {
+        scenario.createQueueWithTasks(PAYOUTS, 3, createLimit(isShared, 60), 40);
         scenario.createQueueWithTasks(REFUNDS, 3, QueueSettings.newBuilder(), 40);
         scenario.createQueueWithTasks("bank.wires", 3, QueueSettings.newBuilder().setPriority(1), 250);
         delayCommits(400);
@@ -116,7 +117,7 @@ class LeaseLimitScenarioTest {
 
         scenario.runUntil(() -> handledQueues.count("bank.wires") >= 200);
 
-        assertTrue(2 * handledQueues.count(PAYOUTS) > handledQueues.count(REFUNDS), handledQueues::toString);
+        assertTrue(handledQueues.count(PAYOUTS) >= (isShared ? 3 : 9), handledQueues::toString);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
+import com.google.common.primitives.Longs;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.PermitRequest;
@@ -23,8 +24,10 @@ abstract class PermitPool {
     static final long FAILURE_RETRY_DELAY_NANOS = 100 * MILLISECOND;
     static final int MAX_REQUESTED_COUNT = 1 << 16;
     private static final long MIN_KEEP_NANOS = 50 * MILLISECOND;
-    /** How long workers' credits wait for a response before they are free for other queues. */
-    private static final long MAX_RESPONSE_WAIT_NANOS = 250 * MILLISECOND;
+    // How long workers' credits wait for a response before they are free for other queues: twice the last round trip,
+    // within these bounds.
+    private static final long MIN_RESPONSE_WAIT_NANOS = 250 * MILLISECOND;
+    private static final long MAX_RESPONSE_WAIT_NANOS = SECOND;
     /** Ends the reports of pending permits, so that an owner that cannot commit does not stop the other owners indefinitely. */
     private static final long MAX_PENDING_NANOS = 5 * SECOND;
 
@@ -48,6 +51,7 @@ abstract class PermitPool {
     private boolean isRequestInFlight;
     private Grant grant = new Grant(0);
     private long retryNanos;
+    private long responseWaitNanos = MIN_RESPONSE_WAIT_NANOS;
 
     /** A refused request that can succeed by then is repeated, while its credits wait. */
     private long persistenceEndNanos;
@@ -193,7 +197,7 @@ abstract class PermitPool {
     }
 
     private boolean isResponseOverdue() {
-        return isRequestInFlight && context.getNanos() >= grant.requestNanos + MAX_RESPONSE_WAIT_NANOS;
+        return isRequestInFlight && context.getNanos() >= grant.requestNanos + responseWaitNanos;
     }
 
     private void advance() {
@@ -207,7 +211,7 @@ abstract class PermitPool {
         }
         if (isRequestInFlight ? isResponseOverdue() : !isPersisting) wakeAwaitingLimiters();
         else if (isRequestInFlight && !awaitingLimiters.isEmpty())
-            timer.scheduleBy(grant.requestNanos + MAX_RESPONSE_WAIT_NANOS);
+            timer.scheduleBy(grant.requestNanos + responseWaitNanos);
         if (isAvailable()) wakeLimiters(suspendedLimiters, MAX_WAKE_UPS_PER_MILLISECOND);
         if (!suspendedLimiters.isEmpty() && !isResponseOverdue())
             timer.scheduleBy(Math.max(retryNanos, context.getNanos() + MILLISECOND));
@@ -239,6 +243,9 @@ abstract class PermitPool {
         retryNanos = Math.max(retryNanos, nowNanos + retryDelayNanos);
         // On a slow network, credits take as long to arrive as permits.
         long keepNanos = Math.max(MIN_KEEP_NANOS, 2 * (nowNanos - grant.requestNanos));
+        responseWaitNanos = response.isEmpty()
+                ? MIN_RESPONSE_WAIT_NANOS
+                : Longs.constrainToRange(keepNanos, MIN_RESPONSE_WAIT_NANOS, MAX_RESPONSE_WAIT_NANOS);
         boolean isUnlimited = response.map(PermitResponse::getIsUnlimited).orElse(false);
         keepDeadlineNanos = Math.min(isUnlimited ? Long.MAX_VALUE : nowNanos + keepNanos, grant.getDeadlineNanos());
         onResponse(request, response);
@@ -252,7 +259,7 @@ abstract class PermitPool {
     }
 
     private boolean isWorthRepeating(PermitResponse refusal) {
-        long endNanos = refusal.getIsCounting() ? demandStartNanos + MAX_RESPONSE_WAIT_NANOS : persistenceEndNanos;
+        long endNanos = refusal.getIsCounting() ? demandStartNanos + MIN_RESPONSE_WAIT_NANOS : persistenceEndNanos;
         return context.getNanos() + Math.max(refusal.getRetryDelayNanos(), refusal.getExpectedWaitNanos()) < endNanos;
     }
 

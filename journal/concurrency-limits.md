@@ -6,15 +6,15 @@ A provider allows 50 calls in flight. A rate limit of 400/s gave 51 at 100 ms pe
 
 ## Options
 
-Only the last was built.
+The last two were built, and are combined.
 
 | Option | Decision |
 |---|---|
 | Divide the limit among the partitions | Rejected: 256 partitions cannot share 50. |
 | Permits that expire, as those of a rate limit do | Rejected: a lease outlives its owner, so a permit that expires with its holder can be granted twice. |
 | Owners as holders | Rejected: when one fails, its leases belong to many new owners. |
-| A shard keeps its permits and reuses them | Rejected: it saves two commits per lease, but needs a second protocol to take permits away from a busy shard. |
 | Shards as holders, which report their count of leases with each request for permits | Chosen. The store has the truth in each shard's counts, so a new owner's first report replaces all that the ledger knew of that shard. |
+| A shard also keeps its permits and reuses them | First rejected, because it needs a way to take permits from a busy shard. [Added later](#reusing-permits). |
 
 ## Design
 
@@ -33,6 +33,21 @@ Only the last was built.
 |---|---|---|
 | One queue with 1, 16 or 256 partitions | 50 | 47.4, 43.8, 43.0 |
 | Shared by two queues with 16 partitions each; a broker killed | 50 | 43.2 |
+
+## Reusing permits
+
+With `maxLeased` 60 on its busiest queues, `chaos` failed on long waits. A permit served one task per 4 to 5 commits, or up to 11 with one partition: the completion, the report, the grant and the lease
+each took one. The first suspect, the doubling of requests, only added to that.
+
+A shard's commits apply in order, so a lease may replace one that ends in the same commit. The shard goes on reporting a freed permit as a lease, and the ledger's invariant is unchanged.
+Each answer says how many permits the shard may keep, and the ledger asks for a report when that number falls. The figures are from the simulation, with delayed commits and a handler of 10 or 20 ms.
+
+| Change | Its own gain |
+|---|---|
+| Reuse, with equal shares among waiting shards | 1.0 to 1.1 commits per task with 1 or 6 partitions and commits of 100 or 400 ms; 1.2 under a shared limit. |
+| Shares in proportion to the partitions' backlogs | After splits, `chaos` has its backlog in 4 of 32 partitions, which equal shares gave 2 of 60 permits each. With such a backlog and commits of 300 ms, the queue now serves 146 tasks/s of a possible 187. Equal shares were not measured there. A shared limit keeps them, so that a batch does not take another queue's part. |
+| A partition with a backlog keeps granted permits too, for 10 s | A queue of low priority beside a busy worker, with commits of 400 ms, had got no lease at all while its unlimited neighbor got 24: each grant expired before its next turn. It now gets 12. |
+| A credit awaits the answer for twice the last round trip, from 250 ms to 1 s | The same queue under a shared limit, whose permits still expire after 2 s, gets 5. |
 
 ## Workers that are rarely free
 

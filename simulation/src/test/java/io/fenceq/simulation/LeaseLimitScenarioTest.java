@@ -111,7 +111,8 @@ class LeaseLimitScenarioTest {
     void servesLimitedQueueOfLowPriorityWhileCommitsAreSlowAndSlotsAreScarce(boolean isShared) {
         scenario.createQueueWithTasks(PAYOUTS, 3, createLimit(isShared, 60), 40);
         scenario.createQueueWithTasks(REFUNDS, 3, QueueSettings.newBuilder(), 40);
-        scenario.createQueueWithTasks("bank.wires", 3, QueueSettings.newBuilder().setPriority(1), 250);
+        scenario.createQueueWithTasks(
+                "bank.wires", 3, QueueSettings.newBuilder().setPriority(1), 250);
         delayCommits(400);
         startWorker("bank.*", 10, 10);
 

@@ -108,7 +108,8 @@ final class FreedPermits {
         long nowNanos = context.getNanos();
         long keepNanos = getKeepNanos();
         expiryTimer.cancel();
-        while (!keptPermits.isEmpty() && (!isReuseAllowed() || keptPermits.getFirst().commitNanos <= nowNanos - keepNanos))
+        while (!keptPermits.isEmpty()
+                && (!isReuseAllowed() || keptPermits.getFirst().commitNanos <= nowNanos - keepNanos))
             keptPermits.removeFirst().release();
         // Each expiry causes a report, so the timer collects several.
         if (!keptPermits.isEmpty()) expiryTimer.scheduleWithin(keepNanos / 2);

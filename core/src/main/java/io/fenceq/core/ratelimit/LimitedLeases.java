@@ -82,7 +82,8 @@ final class LimitedLeases {
 
     /** The permit of the new lease is still pending, if it has one. */
     void addNewLease() {
-        boolean hasPermit = regularPool.hasPendingPermits() || skippedPool.hasPendingPermits() || freedPermits.hasTakenPermits();
+        boolean hasPermit =
+                regularPool.hasPendingPermits() || skippedPool.hasPendingPermits() || freedPermits.hasTakenPermits();
         if (hasPermit || !isCounted) leasedCount++;
         else addExistingLeases(1);
     }
@@ -129,7 +130,10 @@ final class LimitedLeases {
         leasedCount -= count;
         checkState(
                 0 <= releasingCount && releasingCount <= leasedCount,
-                "releasingCount=%s and leasedCount=%s under the limit %s", releasingCount, leasedCount, limit);
+                "releasingCount=%s and leasedCount=%s under the limit %s",
+                releasingCount,
+                leasedCount,
+                limit);
         if (!isCounted) return;
         regularPool.requestReport();
         regularPool.wake();

@@ -167,8 +167,7 @@ public final class PartitionLimiter {
         requestNanos = nowNanos;
         pool.requestPermits(this, demandCount, creditWaitEndNanos);
         // Ends early enough for a lease to finish its reads.
-        for (HeldPermit permit : reservedPermits)
-            reservationTimer.scheduleBy(permit.getDeadlineNanos() - STALL_NANOS);
+        for (HeldPermit permit : reservedPermits) reservationTimer.scheduleBy(permit.getDeadlineNanos() - STALL_NANOS);
     }
 
     private void cancelRetention() {

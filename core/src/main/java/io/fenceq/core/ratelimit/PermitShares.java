@@ -23,7 +23,8 @@ final class PermitShares {
             if (isShared) demandsByHolderId.put(waiterId, (long) maxLeased);
             else demandsByHolderId.putIfAbsent(waiterId, 1L);
         }
-        totalDemand = demandsByHolderId.values().stream().mapToLong(demand -> demand).sum();
+        totalDemand =
+                demandsByHolderId.values().stream().mapToLong(demand -> demand).sum();
         hasWaiterBelowShare = waiterIds.stream()
                 .anyMatch(id -> LeaseLedger.countPermits(holdersById.getOrDefault(id, Holder.getDefaultInstance()))
                         < computeShare(id));

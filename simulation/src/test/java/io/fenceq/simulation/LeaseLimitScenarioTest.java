@@ -54,7 +54,7 @@ class LeaseLimitScenarioTest {
 
     @ParameterizedTest(name = "isShared={0}, partitionCount={1}, commitMillis={2}")
     @CsvSource({"false, 1, 100", "true, 6, 100", "false, 6, 400"})
-    void servesOneTaskPerPermitInUnderTwoSlowCommits(boolean isShared, int partitionCount, int commitMillis) {
+    void servesOneTaskPerPermitInUnderTwoSlowCommits(boolean isShared, int partitionCount, long commitMillis) {
         int maxLeased = 14;
         int commitCount = 20;
         scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 560);

@@ -37,7 +37,7 @@ final class PermitShares {
     }
 
     private int computeShare(long holderId) {
-        long remainingCount = maxLeased - demandsByHolderId.size();
+        long remainingCount = (long) maxLeased - demandsByHolderId.size();
         return (int) (1 + remainingCount * demandsByHolderId.getOrDefault(holderId, 0L) / totalDemand);
     }
 }

@@ -76,6 +76,7 @@ final class FormatFixture {
     /** {@code directory} holds the files of {@code archive}. */
     static void checkAndRunAllTasks(FenceqClient client, Path archive, Path directory, String queuePrefix)
             throws IOException {
+        if (hasSampleFeatures(archive)) new SampleFeatures(client, queuePrefix).checkYoungTasks();
         var queues = new SampleQueues(client, queuePrefix);
         queues.checkUnchanged();
         queues.runRemainingTasks();
@@ -90,9 +91,12 @@ final class FormatFixture {
 
     /** Covers the samples that the first releases lack. */
     private static void checkAndRunLaterSamples(FenceqClient client, Path archive, String queuePrefix) {
-        String name = archive.getFileName().toString();
-        if (!name.matches("0\\.[1-3]\\..*")) new SampleFlows(client, queuePrefix).checkAndRunTasks();
-        if (!name.matches("0\\.[1-4]\\..*")) new SampleFeatures(client, queuePrefix).checkAndRunTasks();
+        if (!archive.getFileName().toString().matches("0\\.[1-3]\\..*")) new SampleFlows(client, queuePrefix).checkAndRunTasks();
+        if (hasSampleFeatures(archive)) new SampleFeatures(client, queuePrefix).checkAndRunTasks();
+    }
+
+    private static boolean hasSampleFeatures(Path archive) {
+        return !archive.getFileName().toString().matches("0\\.[1-4]\\..*");
     }
 
     /** Creates all samples with {@code queuePrefix}, and saves the receipt of the leased task in {@code directory}. */
@@ -128,6 +132,7 @@ final class FormatFixture {
                             "--store=" + cluster.getStores().get(0).address(),
                             directory.resolve(BACKUP_FILE_NAME).toString())
                     .assertSuccess("27 queues");
+            for (String prefix : QUEUE_PREFIXES) new SampleFeatures(client, prefix).createYoungTasks();
             cluster.killAllNodes();
         }
         try (var output = new ZipOutputStream(Files.newOutputStream(archive))) {

@@ -96,6 +96,7 @@ class PostgresUpgradeTest {
                 var client = FenceqClient.connect(cluster.getHttpAddresses().get(0))) {
             FormatFixture.createSamples(client, directory, QUEUE_PREFIX);
             runBackupCommand("create").assertSuccess("13 queues");
+            new SampleFeatures(client, QUEUE_PREFIX).createYoungTasks();
             cluster.killAllNodes();
         }
         Path dumpFile = directory.resolve(DUMP_FILE_NAME);

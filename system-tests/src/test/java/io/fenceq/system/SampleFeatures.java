@@ -64,11 +64,24 @@ final class SampleFeatures {
         createCombinedTask();
     }
 
+    /** These tasks have combined rows for under a second, so kill the cluster right afterwards. The backup lacks them. */
+    void createYoungTasks() {
+        queues.enqueueTask("combined", "successor", "leased");
+        queues.enqueueTask("limited", "held", "held");
+    }
+
+    void checkYoungTasks() {
+        assertEquals(TaskState.WAITING, client.getTask(prefix + "combined", "successor", "leased").getState());
+        assertEquals(TaskState.READY, client.getTask(prefix + "limited", "held", "held").getState());
+    }
+
     void checkAndRunTasks() {
         var names = admin.listQueues(prefix).map(Queue::getQueue).toList();
         assertEquals(QUEUE_COUNT, names.size());
         // A restore pauses every queue.
         for (String queue : names) admin.setQueuePaused(queue, false);
+        createYoungTasks();
+        checkYoungTasks();
         checkResultSignalsAndCorrection();
         checkFeed();
         checkFairTasks();
@@ -176,7 +189,6 @@ final class SampleFeatures {
                 .setSettings(QueueSettings.newBuilder().setMaxLeased(1).setRateLimit(prefix + "limit"))
                 .build());
         enqueueAndLease("limited", "holding");
-        queues.enqueueTask("limited", "held", "held");
     }
 
     private void checkLeaseLimits() {
@@ -260,10 +272,6 @@ final class SampleFeatures {
         assertEquals(
                 TaskState.LEASED,
                 client.getTask(prefix + "combined", "leased", "leased").getState());
-        queues.enqueueTask("combined", "successor", "leased");
-        assertEquals(
-                TaskState.WAITING,
-                client.getTask(prefix + "combined", "successor", "leased").getState());
         queues.cancelLeasedTask("combined", "leased", "leased");
         queues.runTask("combined", "successor");
     }

@@ -91,7 +91,8 @@ final class FormatFixture {
 
     /** Covers the samples that the first releases lack. */
     private static void checkAndRunLaterSamples(FenceqClient client, Path archive, String queuePrefix) {
-        if (!archive.getFileName().toString().matches("0\\.[1-3]\\..*")) new SampleFlows(client, queuePrefix).checkAndRunTasks();
+        if (!archive.getFileName().toString().matches("0\\.[1-3]\\..*"))
+            new SampleFlows(client, queuePrefix).checkAndRunTasks();
         if (hasSampleFeatures(archive)) new SampleFeatures(client, queuePrefix).checkAndRunTasks();
     }
 

@@ -71,8 +71,12 @@ final class SampleFeatures {
     }
 
     void checkYoungTasks() {
-        assertEquals(TaskState.WAITING, client.getTask(prefix + "combined", "successor", "leased").getState());
-        assertEquals(TaskState.READY, client.getTask(prefix + "limited", "held", "held").getState());
+        assertEquals(
+                TaskState.WAITING,
+                client.getTask(prefix + "combined", "successor", "leased").getState());
+        assertEquals(
+                TaskState.READY,
+                client.getTask(prefix + "limited", "held", "held").getState());
     }
 
     void checkAndRunTasks() {

@@ -88,6 +88,19 @@ public final class AdmissionControl {
         }
         int maxCost = context.options.maxPendingEnqueues();
         long exemptCost = Math.min(batchCost, Math.max(0, MAX_BATCH_COST - maxCost / 2));
+        // These would otherwise be in the total window.
+        exemptCost = Math.max(exemptCost, Math.min(countWaitingBacklogCost(), maxCost / 2));
         return (waitingCost - exemptCost) * (isAmongLongest ? 2 : 1) < maxCost;
+    }
+
+    /** Returns whether the enqueues behind backlogs can wait for the {@link BulkWindow} without a risk of refusals. */
+    boolean hasYieldingCapacity() {
+        return 8 * countWaitingBacklogCost() < 7L * context.options.maxPendingEnqueues();
+    }
+
+    private long countWaitingBacklogCost() {
+        long cost = 0;
+        for (WorkScheduler scheduler : schedulers) cost += scheduler.getWaitingBacklogCost();
+        return cost;
     }
 }

@@ -5,7 +5,12 @@ import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.protocol.Enqueues;
 
-/** The waiting enqueues of one queue. It decides whether they are bulk work, and how long they may wait. */
+/**
+ * The waiting enqueues of one queue. It decides whether they are bulk work, and how long they may wait. Those that are {@linkplain
+ * EnqueueTarget#isBehindBacklog behind a backlog} have a second flow, which is always bulk work. See journal/fairness-keys.md.
+ *
+ * <p>Invariant: the waiting enqueues of an ordering key are all in the same flow of their queue.
+ */
 final class EnqueueFlow extends Flow {
     /** Covers a failover, and is within the gateway's timeout, so that the client learns that nothing was applied. */
     private static final long MAX_WAIT_NANOS = 3 * SECOND;
@@ -22,6 +27,11 @@ final class EnqueueFlow extends Flow {
     /** A refusal counts for this long, and refusals that go on for longer are lasting. */
     private static final long REFUSAL_PERIOD_NANOS = SECOND;
 
+    /** From then on, only the total window limits an enqueue behind a backlog, so that it is not refused for the sake of latency. */
+    private static final long MAX_YIELD_NANOS = 500 * MILLISECOND;
+
+    final boolean isBehindBacklog;
+
     /** Follows {@link #shouldBeBulk}. Maintained by WorkScheduler. */
     boolean isBulk;
 
@@ -37,8 +47,9 @@ final class EnqueueFlow extends Flow {
     private long firstRefusalNanos;
     private long lastRefusalNanos;
 
-    EnqueueFlow(long queueId) {
+    EnqueueFlow(long queueId, boolean isBehindBacklog) {
         super(queueId);
+        this.isBehindBacklog = isBehindBacklog;
     }
 
     @Override
@@ -57,7 +68,7 @@ final class EnqueueFlow extends Flow {
     }
 
     boolean shouldBeBulk() {
-        return hasRefusals || hasLargeTasks;
+        return hasRefusals || hasLargeTasks || isBehindBacklog;
     }
 
     boolean hasRefusals() {
@@ -70,6 +81,14 @@ final class EnqueueFlow extends Flow {
 
     boolean hasLongWait(long nowNanos) {
         return !isEmpty() && nowNanos - firstArrivalNanos >= CONTENDED_WAIT_NANOS;
+    }
+
+    boolean hasYieldedLongEnough(long nowNanos) {
+        return nowNanos - firstArrivalNanos >= MAX_YIELD_NANOS;
+    }
+
+    boolean mayPrecede(Enqueue enqueue) {
+        return enqueues.mayPrecede(enqueue);
     }
 
     int getWaitingCost() {

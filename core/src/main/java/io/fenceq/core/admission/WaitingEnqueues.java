@@ -78,6 +78,16 @@ final class WaitingEnqueues implements Iterable<Enqueue> {
         fairOrder.add(enqueue);
     }
 
+    /** Returns false only if no waiting enqueue has an ordering key of {@code enqueue}. */
+    boolean mayPrecede(Enqueue enqueue) {
+        if (fairOrder == null) return !arrivalOrder.isEmpty();
+        for (NewTask task : enqueue.call.tasks) {
+            if (task.orderingKey.length > 0 && fairOrder.lastRoundsByKeyHash.containsKey(FairOrder.hashOrderingKey(task)))
+                return true;
+        }
+        return false;
+    }
+
     Enqueue getFirst() {
         return fairOrder == null ? arrivalOrder.element() : fairOrder.turns.element().enqueue;
     }

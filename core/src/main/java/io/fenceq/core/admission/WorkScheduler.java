@@ -58,6 +58,9 @@ public final class WorkScheduler {
     private final WorkWindows windows;
     private final Response refusal;
     private final Long2ObjectMap<EnqueueFlow> enqueueFlowsByQueueId = new Long2ObjectLinkedOpenHashMap<>();
+    /** The flows that are behind a backlog. The map above has them too, by the complement of the queue's ID. */
+    private final Set<EnqueueFlow> backlogFlows = new LinkedHashSet<>();
+
     private final Long2ObjectMap<HandOutFlow> handOutFlowsByQueueId = new Long2ObjectLinkedOpenHashMap<>();
 
     /** Holds every flow that has waiting work, and possibly others. */
@@ -83,6 +86,7 @@ public final class WorkScheduler {
     private long handOutCostOfTurn;
     private int waitingCost;
     private int waitingBatchCost;
+    private int waitingBacklogCost;
     private int waitingQueueCount;
     private int contendedCheckCount;
     private boolean hasRefusals;
@@ -107,20 +111,19 @@ public final class WorkScheduler {
         long nowNanos = context.getNanos();
         var enqueue = new Enqueue(call, target, nowNanos);
         long queueId = call.getFirstQueueId();
-        EnqueueFlow flow = enqueueFlowsByQueueId.get(queueId);
+        EnqueueFlow flow = waitingBacklogCost > 0 || call.tasks.get(0).options.hasFairnessKey()
+                ? selectFlow(enqueue)
+                : enqueueFlowsByQueueId.get(queueId);
         if (flow == null) {
             if (regularEnqueues.isEmpty()
                     && windows.hasCapacity()
                     && !enqueue.hasLargeTasks()
                     && !call.isOverGatewayShare) {
                 floodDetector.recordStart(enqueue.cost, /* isMeasured= */ false, nowNanos);
-                startEnqueue(enqueue, false);
+                startEnqueue(enqueue, /* isBulk= */ false, /* alwaysYields= */ false);
                 return;
             }
-            if (enqueueFlowsByQueueId.isEmpty()) floodDetector.startPeriod(nowNanos);
-            flow = new EnqueueFlow(queueId);
-            enqueueFlowsByQueueId.put(queueId, flow);
-            checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
+            flow = createFlow(queueId, /* isBehindBacklog= */ false);
         }
         if (Enqueues.isSampled(call.tasks.get(0).getTaskKey())
                 && owner.addSampledKey(call)
@@ -134,14 +137,42 @@ public final class WorkScheduler {
             return;
         }
         context.metrics.increment(CoreMetrics.Counter.DELAYED_ENQUEUES);
+        addEnqueue(flow, enqueue);
+    }
 
+    /** Returns the flow that {@code enqueue} must join, or null if its queue has no regular one. */
+    private @Nullable EnqueueFlow selectFlow(Enqueue enqueue) {
+        long queueId = enqueue.call.getFirstQueueId();
+        EnqueueFlow regularFlow = enqueueFlowsByQueueId.get(queueId);
+        EnqueueFlow backlogFlow = enqueueFlowsByQueueId.get(~queueId);
+        boolean followsRegularFlow = regularFlow != null && regularFlow.mayPrecede(enqueue);
+        if (backlogFlow != null && backlogFlow.mayPrecede(enqueue)) {
+            if (!followsRegularFlow) return backlogFlow;
+            while (!backlogFlow.isEmpty()) addEnqueue(requireNonNull(regularFlow), removeFirstEnqueue(backlogFlow));
+            return regularFlow;
+        }
+        if (followsRegularFlow || !enqueue.target.isBehindBacklog(enqueue.call)) return regularFlow;
+        return backlogFlow != null ? backlogFlow : createFlow(queueId, /* isBehindBacklog= */ true);
+    }
+
+    private EnqueueFlow createFlow(long queueId, boolean isBehindBacklog) {
+        if (enqueueFlowsByQueueId.isEmpty()) floodDetector.startPeriod(context.getNanos());
+        var flow = new EnqueueFlow(queueId, isBehindBacklog);
+        enqueueFlowsByQueueId.put(isBehindBacklog ? ~queueId : queueId, flow);
+        if (isBehindBacklog) backlogFlows.add(flow);
+        checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
+        return flow;
+    }
+
+    private void addEnqueue(EnqueueFlow flow, Enqueue enqueue) {
         if (flow.isEmpty()) waitingQueueCount++;
         flow.add(enqueue);
         waitingCost += enqueue.cost;
         if (enqueue.isPartOfBatch()) waitingBatchCost += enqueue.cost;
+        if (flow.isBehindBacklog) waitingBacklogCost += enqueue.cost;
         classifyFlow(flow);
         if (!flow.isBulk()) regularEnqueues.add(enqueue);
-        else if (floodDetector.isFlooded()) floodedShards.set(call.shard);
+        else if (floodDetector.isFlooded()) floodedShards.set(enqueue.call.shard);
         scheduleFlow(flow);
     }
 
@@ -192,6 +223,10 @@ public final class WorkScheduler {
         return waitingCost;
     }
 
+    int getWaitingBacklogCost() {
+        return waitingBacklogCost;
+    }
+
     int getWaitingBatchCost() {
         return waitingBatchCost;
     }
@@ -212,8 +247,15 @@ public final class WorkScheduler {
             }
             if (turnCount % context.options.getChunkCallCount() == 0) owner.onChunkStarted.run();
         }
+        if (waitingBacklogCost > 0) backlogFlows.forEach(this::startOverdueEnqueues);
         long nextStartNanos = windows.getNextBulkStartNanos();
         if (!flowsByServedCost.isEmpty() && nextStartNanos > context.getNanos()) pacingTimer.scheduleBy(nextStartNanos);
+    }
+
+    private void startOverdueEnqueues(EnqueueFlow flow) {
+        while (!flow.isEmpty()
+                && windows.hasCapacity()
+                && (flow.hasYieldedLongEnough(context.getNanos()) || !owner.hasYieldingCapacity())) startFirstEnqueue(flow);
     }
 
     /** While regular work waits, its latency is lost anyway, so bulk work gets its fair share of the whole window. */
@@ -253,13 +295,14 @@ public final class WorkScheduler {
         if (flow.isEmpty()) return 0;
         Enqueue enqueue = removeFirstEnqueue(flow);
         if (!windows.isWithholdingAll()) floodDetector.recordStart(enqueue.cost, isMeasured(flow), context.getNanos());
-        startEnqueue(enqueue, flow.isBulk());
+        startEnqueue(enqueue, flow.isBulk(), flow.isBehindBacklog && !flow.hasRefusals());
         return enqueue.cost;
     }
 
-    private void startEnqueue(Enqueue enqueue, boolean isBulk) {
+    /** {@code alwaysYields} keeps a majority of bulk enqueues from raising the target of the {@link BulkWindow}. */
+    private void startEnqueue(Enqueue enqueue, boolean isBulk, boolean alwaysYields) {
         windows.startWork(enqueue.cost, isBulk);
-        windows.recordEnqueue(enqueue.call.tasks.size(), isBulk);
+        windows.recordEnqueue(enqueue.call.tasks.size(), isBulk && !alwaysYields);
         if (lastStart == null || lastStart.isBulk != isBulk || lastStart.startNanos != context.getNanos())
             lastStart = new EnqueueStart(windows, isBulk, context.getNanos());
         enqueue.call.admissionCost = enqueue.cost;
@@ -272,6 +315,7 @@ public final class WorkScheduler {
         if (flow.isEmpty()) waitingQueueCount--;
         waitingCost -= enqueue.cost;
         if (enqueue.isPartOfBatch()) waitingBatchCost -= enqueue.cost;
+        if (flow.isBehindBacklog) waitingBacklogCost -= enqueue.cost;
         if (!flow.isBulk()) regularEnqueues.remove(enqueue);
         return enqueue;
     }
@@ -342,6 +386,7 @@ public final class WorkScheduler {
             hasLongWait |= flow.hasLongWait(nowNanos);
             hasLastingRefusals |= flow.hasLastingRefusals();
         }
+        backlogFlows.removeIf(EnqueueFlow::isIdle);
         hasUncheckedRefusal = false;
         // While the store is stalled, every queue demands more than it gets.
         if (windows.isStalled()) floodDetector.startPeriod(nowNanos);

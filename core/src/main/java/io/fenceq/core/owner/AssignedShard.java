@@ -14,6 +14,7 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.ShardListener;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.request.RequestOperations;
@@ -76,6 +77,12 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
     public void startEnqueue(ShardCall call) {
         if (isOpen()) admitCall(call);
         else call.reject(ShardResponse.Rejection.NOT_OWNER);
+    }
+
+    @Override
+    public boolean isBehindBacklog(ShardCall call) {
+        QueuePartition partition = shard == null ? null : shard.partitions.findPartition(call.getFirstQueueId());
+        return partition != null && partition.readyTasks.hasBacklog(call.tasks.get(0).options.getFairnessKey());
     }
 
     private void admitCall(ShardCall call) {

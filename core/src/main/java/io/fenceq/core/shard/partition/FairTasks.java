@@ -1,5 +1,7 @@
 package io.fenceq.core.shard.partition;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
@@ -14,6 +16,8 @@ import io.fenceq.core.shard.row.TaskRow;
  * <p>Invariant: no task joins the current round or an earlier one, so every round ends, however many new keys arrive.
  */
 final class FairTasks {
+    private static final int MIN_BACKLOG_ROUNDS = 1_024;
+
     final ReadyIndex index;
 
     private final FairnessKeyCache lastRounds;
@@ -42,9 +46,8 @@ final class FairTasks {
 
     /** Gives the task its round, and returns whether it is near the front. */
     boolean addTask(TaskRow task) {
-        long keyHash = hashKey(task);
-        long keyRound =
-                keyHash == lastKeyHash && lastRound > 0 ? lastRound : lastRounds.getLastRound(keyHash ^ cacheSalt);
+        long keyHash = hashKey(task.record.fairnessKey);
+        long keyRound = getLastRound(keyHash);
         long round = Math.max(currentRound, keyRound) + 1;
         if (round > lastRound) {
             if (keyHash != lastKeyHash) {
@@ -62,12 +65,17 @@ final class FairTasks {
 
     /** A key whose last task leaves is forgotten, so a cancelled batch does not delay the key's next one. */
     void removeTask(TaskRow task) {
-        long keyHash = hashKey(task);
+        long keyHash = hashKey(task.record.fairnessKey);
         long round = task.record.fairnessRound;
         if (keyHash == lastKeyHash && round == lastRound) lastRound = 0;
         else lastRounds.removeKey(keyHash ^ cacheSalt, round);
         index.removeTask(IndexEntry.createPosition(round, task.record.taskId));
         task.record.fairnessRound = 0;
+    }
+
+    boolean hasBacklog(String fairnessKey) {
+        return index.countTasks() >= MIN_BACKLOG_ROUNDS
+                && getLastRound(hashKey(fairnessKey.getBytes(UTF_8))) - currentRound >= MIN_BACKLOG_ROUNDS;
     }
 
     /** {@code pointer} was taken from {@link #index}. */
@@ -92,9 +100,11 @@ final class FairTasks {
                 .setLastRound(lastRound);
     }
 
-    private static long hashKey(TaskRow task) {
-        return Hashing.farmHashFingerprint64()
-                .hashBytes(task.record.fairnessKey)
-                .asLong();
+    private long getLastRound(long keyHash) {
+        return keyHash == lastKeyHash && lastRound > 0 ? lastRound : lastRounds.getLastRound(keyHash ^ cacheSalt);
+    }
+
+    private static long hashKey(byte[] fairnessKey) {
+        return Hashing.farmHashFingerprint64().hashBytes(fairnessKey).asLong();
     }
 }

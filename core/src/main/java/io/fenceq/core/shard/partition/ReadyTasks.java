@@ -63,6 +63,11 @@ public final class ReadyTasks {
         return inheritingTasks == null ? priority : Math.max(priority, inheritingTasks.getPriority());
     }
 
+    /** Returns whether the next task of {@code fairnessKey} would wait for many earlier ones of that key. */
+    public boolean hasBacklog(String fairnessKey) {
+        return fairTasks != null && fairTasks.hasBacklog(fairnessKey);
+    }
+
     /** Returns whether the partition waits for the lease budget or for a rate limit. */
     boolean isThrottled() {
         return isThrottled;

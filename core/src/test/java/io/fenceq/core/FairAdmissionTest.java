@@ -29,7 +29,6 @@ class FairAdmissionTest {
         for (int index = 0; index < PENDING_COUNT; index++) load.enqueueBatch(BATCH_TASK_COUNT / PENDING_COUNT);
         model.runSeconds(4);
         assertEquals(0, load.refusedCount);
-System.out.println("RESULT " + healthyMillis + " " + load.getDispatchP99Millis() + " " + load.handOutCount);
         assertTrue(load.getDispatchP99Millis() <= MAX_FILL_DELAY_MILLIS, "p99=" + load.getDispatchP99Millis());
 
         model.runSeconds(1);

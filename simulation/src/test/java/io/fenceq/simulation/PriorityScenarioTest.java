@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.fenceq.client.WorkerOptions;
+import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
@@ -52,6 +53,20 @@ class PriorityScenarioTest {
         startWorker(findOwner(PAYOUTS), slotCount);
         scenario.runUntil(() -> handledQueues.size() >= 120);
         assertTrue(handledQueues.count(REFUNDS) >= 90 && handledQueues.count(PAYOUTS) >= 6, handledQueues::toString);
+    }
+
+    @ParameterizedTest(name = "partitionCount={0}, isPolling={1}")
+    @CsvSource({"1, true", "2, true", "4, true", "12, true", "1, false", "2, false", "4, false", "12, false"})
+    void leavesOneLeaseInEightToLowerPriorityWithAnyPartitionCount(int partitionCount, boolean isPolling) {
+        scenario = new Scenario(3, 12, 1, BrokerOptions.getDefaults());
+        scenario.createQueueWithTasks(PAYOUTS, partitionCount, QueueSettings.newBuilder(), 300);
+        scenario.createQueueWithTasks(REFUNDS, partitionCount, QueueSettings.newBuilder().setPriority(5), 400);
+
+        if (isPolling) completeTasks(200);
+        else startWorker(findOwner(PAYOUTS), 8);
+        scenario.runUntil(() -> handledQueues.size() >= 200);
+
+        assertEquals(200.0 / 8, handledQueues.count(PAYOUTS), 5, handledQueues::toString);
     }
 
     @Test
@@ -126,6 +141,7 @@ class PriorityScenarioTest {
         for (int index = 0; index < taskCount; index++) {
             LeasedTask task = pollTasks().get(0);
             handledTaskKeys.add(task.getTaskKey());
+            handledQueues.add(task.getQueue());
             assertTrue(scenario.call(scenario.getOwner(), Scenario.createCompletion(task))
                     .hasCompleteTask());
         }

@@ -19,6 +19,11 @@ public final class PriorityLevels<T> {
         return elementsByPriority.isEmpty() ? 0 : elementsByPriority.lastKey();
     }
 
+    /** Returns how many elements have {@code priority}, which is above 0. */
+    public int countElements(int priority) {
+        return elementsByPriority.getOrDefault(priority, Set.of()).size();
+    }
+
     public @Nullable T getFirst() {
         return elementsByPriority.isEmpty()
                 ? null

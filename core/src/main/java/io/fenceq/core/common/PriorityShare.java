@@ -11,6 +11,10 @@ public final class PriorityShare {
         return priorityTurnCount < TURNS_PER_ROUND - 1;
     }
 
+    public void endPriorityTurns() {
+        priorityTurnCount = TURNS_PER_ROUND - 1;
+    }
+
     public void recordTurn(boolean isPriorityTurn) {
         priorityTurnCount = isPriorityTurn ? Math.min(priorityTurnCount + 1, TURNS_PER_ROUND) : 0;
     }

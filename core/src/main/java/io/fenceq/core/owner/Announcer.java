@@ -315,6 +315,7 @@ final class Announcer {
                         .setTaskCount(taskCount)
                         .setSlowTasks(slowTasks)
                         .setPriority(priority)
+                        .setHasLowerPriorities(subscription.hasLowerPriorities(priority))
                         .setAsksForCongestion(taskCount > 0 && needsCongestionReport())
                         .setHasLocalSubscriber(subscriber.subscription.prefetcher.hasLocalSubscriber()));
     }

@@ -16,6 +16,7 @@ import io.fenceq.core.common.Selectors;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.CreditOffer;
 import io.fenceq.core.proto.PoolSubscription;
+import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.TaskState;
@@ -275,6 +276,8 @@ final class Dispatcher {
         int maxPriority = isSlow ? 0 : priorityTurns.findMaxPriority();
         boolean isOutranked = maxPriority > 0
                 && requireNonNull(selector.findReadyPartition(false)).readyTasks.getPriority() < maxPriority;
+        Pull.Turn turn = maxPriority == 0 ? Pull.Turn.UNDECIDED : pull.getPull().getTurn();
+        if (turn == Pull.Turn.LOWER_PRIORITIES) priorityTurns.share.endPriorityTurns();
         boolean isPriorityTurn = isOutranked && priorityTurns.share.isPriorityTurn();
         QueuePartition partition =
                 isPriorityTurn ? priorityTurns.rotatePartitions(maxPriority) : selector.rotatePartitions(isSlow);
@@ -284,7 +287,9 @@ final class Dispatcher {
         PendingPull pollPull = isSlow ? null : pollTurns.findPull(partition);
         boolean isUsed = serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull);
         if (isUsed) missedTurns.removePartition(partition);
-        if (isOutranked && (isUsed || !isPriorityTurn)) priorityTurns.share.recordTurn(isPriorityTurn);
+        // The gateway has counted the turns that it gave to the highest priority.
+        boolean isCounted = !isPriorityTurn || (isUsed && turn != Pull.Turn.HIGHEST_PRIORITY);
+        if (isOutranked && isCounted) priorityTurns.share.recordTurn(isPriorityTurn);
         return true;
     }
 

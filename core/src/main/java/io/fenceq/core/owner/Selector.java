@@ -267,6 +267,11 @@ final class Selector {
         return 0;
     }
 
+    /** It may count partitions that are no longer dispatchable. */
+    boolean hasPartitionBelow(int priority) {
+        return readyPartitions.size() > priorityPartitions.countElements(priority);
+    }
+
     private void publishPriority(Subscription subscription) {
         subscription.priorityTurns.setPriority(this, priorityPartitions.getMaxPriority());
         dispatcher.markChanged(subscription);

@@ -189,6 +189,14 @@ final class Subscription {
         return (int) Math.min(MAX_ANNOUNCED_TASKS, taskCount);
     }
 
+    /** Returns whether some ready tasks seem to be below {@code maxPriority}, which is the highest. */
+    boolean hasLowerPriorities(int maxPriority) {
+        return maxPriority > 0
+                && Iterables.any(
+                        Iterables.limit(activeSelectors, MAX_COUNTED_SELECTORS),
+                        selector -> selector.hasPartitionBelow(maxPriority));
+    }
+
     private Set<PendingPull> getPulls(PendingPull pull) {
         return pull.subscriber.isLocal() ? localPulls : remotePulls;
     }

@@ -110,6 +110,11 @@ public final class Checkers {
         fairTurns.start();
     }
 
+    /** {@code selectors} are those of the stream or the poll that has received {@code handOut}. */
+    public void checkTurns(String clientName, List<String> selectors, LeasedTask handOut) {
+        noStarvedQueue.checkTurns(clientName, selectors, handOut);
+    }
+
     public CommittedState getState() {
         return state;
     }
@@ -140,7 +145,7 @@ public final class Checkers {
             for (Consumer<Response> check : checks) check.accept(response);
             for (LeasedTask task : response.getLeaseTasks().getTasksList()) {
                 checkHandOut(clientName, task, false);
-                noStarvedQueue.checkTurns(clientName, request.getLeaseTasks().getQueuesList(), task);
+                checkTurns(clientName, request.getLeaseTasks().getQueuesList(), task);
             }
             if (response.getExtendLease().hasTask())
                 checkHandOut(clientName, response.getExtendLease().getTask(), false);
@@ -215,7 +220,7 @@ public final class Checkers {
                         "%s was pushed after its claim",
                         AttemptId.of(task));
                 checkHandOut(clientName, task, true);
-                noStarvedQueue.checkTurns(clientName, selectors, task);
+                checkTurns(clientName, selectors, task);
             }
             for (Response response : frame.getResponsesList()) {
                 Consumer<Response> check = checksByRequestId.remove(response.getId());

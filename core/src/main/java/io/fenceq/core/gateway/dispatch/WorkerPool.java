@@ -44,6 +44,11 @@ public final class WorkerPool {
         int outstandingCredits;
         boolean isPreferred;
         int priority;
+        boolean hasLowerPriorities;
+
+        /** Of its next pull. */
+        Pull.Turn turn = Pull.Turn.UNDECIDED;
+
         Announcement.SlowTasks slowTasks = Announcement.SlowTasks.NONE;
 
         /** Whether the last offer to this owner had spare credits. */
@@ -178,6 +183,7 @@ public final class WorkerPool {
         if (owner.slowTasks != announcement.getSlowTasks()) setAnnouncedTasks(owner, 0);
         owner.slowTasks = announcement.getSlowTasks();
         owner.priority = announcement.getPriority();
+        owner.hasLowerPriorities = announcement.getHasLowerPriorities();
         setAnnouncedTasks(owner, announcement.getTaskCount());
         pools.markChanged(this);
     }
@@ -280,13 +286,22 @@ public final class WorkerPool {
         boolean isFairTurn = (answerCount + 1) % PULLS_PER_FAIR_TURN == 0 || preferredOwners.isEmpty();
         OwnerCredits owner =
                 (isFairTurn ? announcingOwners : preferredOwners).iterator().next();
-        if (owner.priority < priorityOwners.getMaxPriority()) {
+        if (needsLowerTurn(owner)) {
             boolean isPriorityTurn = priorityShare.isPriorityTurn();
             priorityShare.recordTurn(isPriorityTurn);
-            if (isPriorityTurn) return priorityOwners.rotateFirst();
+            if (isPriorityTurn) owner = priorityOwners.rotateFirst();
+            owner.turn = isPriorityTurn ? Pull.Turn.HIGHEST_PRIORITY : Pull.Turn.LOWER_PRIORITIES;
+            if (isPriorityTurn) return owner;
         }
         answerCount++;
         return owner;
+    }
+
+    /** While all owners have the highest priority, each divides its own turns. */
+    private boolean needsLowerTurn(OwnerCredits owner) {
+        int maxPriority = priorityOwners.getMaxPriority();
+        return owner.priority < maxPriority
+                || (owner.hasLowerPriorities && priorityOwners.countElements(maxPriority) < announcingOwners.size());
     }
 
     private void answerAnnouncement(Session session, OwnerCredits owner, int ownerCount) {
@@ -401,9 +416,11 @@ public final class WorkerPool {
                         .setPoolId(id)
                         .setSessionId(session.id)
                         .setIsPrefetch(isPrefetch)
+                        .setTurn(owner.turn)
                         .setExcludesSlowGroups(!isForSlowTasks && !session.isPollWithoutWait())
                         .setDefersSlowGroups(defersSlowGroups)
                         .setAllowsPrefetch(session.allowsPrefetch()));
+        owner.turn = Pull.Turn.UNDECIDED;
         return pull.credits;
     }
 

@@ -12,8 +12,8 @@ class FairAdmissionTest {
     private static final int BATCH_TASK_COUNT = 20_000;
     private static final int PENDING_COUNT = 2_000;
 
-    /** The time in which the store commits half of the batch's pending enqueues. */
-    private static final int MAX_FILL_DELAY_MILLIS = 1_000 * PENDING_COUNT / CAPACITY / 2;
+    /** The time in which the store commits a quarter of the batch's pending enqueues. */
+    private static final int MAX_FILL_DELAY_MILLIS = 1_000 * PENDING_COUNT / CAPACITY / 4;
 
     @Test
     void batchDelaysOtherFairnessKeysOnlyByTheWorkInProgress() {

@@ -4,8 +4,15 @@ import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -49,6 +56,38 @@ class FairnessScenarioTest {
         if (hasTakeover) scenario.crashOwner();
         assertEquals(hasTakeover ? "-aba-ba---" : "a-ba-ba---", completeTasks(10));
         assertEquals("-".repeat(15), completeTasks(15));
+    }
+
+    /** The enqueues of "a" wait apart from the others, and some atomic batches follow both kinds. */
+    @Test
+    void keepsEachOrderingKeyInOrderWhileEnqueuesBehindABacklogYield() {
+        scenario = new Scenario(1, 1, 1, /* limitFactor= */ 0.1);
+        enqueueTasks("aaaa");
+        var random = new Random(1);
+        ListMultimap<String, String> taskKeysByOrderingKey = ArrayListMultimap.create();
+        for (int burstIndex = 0; burstIndex < 4; burstIndex++) {
+            List<CompletableFuture<Response>> responses = new ArrayList<>();
+            for (int index = 0; index < 150; index++) {
+                Request.Builder batch = Request.newBuilder();
+                for (int count = random.nextInt(10) == 0 ? 2 : 1; count > 0; count--) {
+                    String orderingKey = "payee" + random.nextInt(60);
+                    String taskKey = "payout" + taskKeysByOrderingKey.size();
+                    taskKeysByOrderingKey.put(orderingKey, taskKey);
+                    batch.getEnqueueTasksBuilder()
+                            .addTasks(Scenario.createEnqueue(orderingKey, taskKey)
+                                    .getEnqueueTaskBuilder()
+                                    .setFairnessKey(random.nextBoolean() ? "a" : taskKey));
+                }
+                responses.add(scenario.submit(scenario.getOwner(), batch));
+            }
+            for (var response : responses) assertTrue(scenario.await(response).hasEnqueueTasks(), response.join()::toString);
+        }
+
+        taskKeysByOrderingKey.asMap().forEach((orderingKey, taskKeys) -> {
+            List<Long> taskIds =
+                    taskKeys.stream().map(key -> scenario.getRecord(key).getTaskId()).toList();
+            assertEquals(taskIds.stream().sorted().toList(), taskIds, orderingKey);
+        });
     }
 
     @Test

@@ -16,8 +16,6 @@ import io.fenceq.core.shard.row.TaskRow;
  * <p>Invariant: no task joins the current round or an earlier one, so every round ends, however many new keys arrive.
  */
 final class FairTasks {
-    private static final int MIN_BACKLOG_ROUNDS = 1_024;
-
     final ReadyIndex index;
 
     private final FairnessKeyCache lastRounds;
@@ -73,9 +71,9 @@ final class FairTasks {
         task.record.fairnessRound = 0;
     }
 
-    boolean hasBacklog(String fairnessKey) {
-        return index.countTasks() >= MIN_BACKLOG_ROUNDS
-                && getLastRound(hashKey(fairnessKey.getBytes(UTF_8))) - currentRound >= MIN_BACKLOG_ROUNDS;
+    boolean hasBacklog(String fairnessKey, int minRoundCount) {
+        return index.countTasks() >= minRoundCount
+                && getLastRound(hashKey(fairnessKey.getBytes(UTF_8))) - currentRound >= minRoundCount;
     }
 
     /** {@code pointer} was taken from {@link #index}. */

@@ -63,9 +63,9 @@ public final class ReadyTasks {
         return inheritingTasks == null ? priority : Math.max(priority, inheritingTasks.getPriority());
     }
 
-    /** Returns whether the next task of {@code fairnessKey} would wait for many earlier ones of that key. */
+    /** Returns whether the next task of {@code fairnessKey} would wait for a page of earlier ones of that key. */
     public boolean hasBacklog(String fairnessKey) {
-        return fairTasks != null && fairTasks.hasBacklog(fairnessKey);
+        return fairTasks != null && fairTasks.hasBacklog(fairnessKey, partitions.storage.context.options.maxPageRows());
     }
 
     /** Returns whether the partition waits for the lease budget or for a rate limit. */

@@ -78,7 +78,7 @@ class FairnessScenarioTest {
                                     .getEnqueueTaskBuilder()
                                     .setFairnessKey(random.nextBoolean() ? "a" : taskKey));
                 }
-                responses.add(scenario.submit(scenario.getOwner(), batch));
+                responses.add(scenario.getOwner().submitInOrder("client", batch.build()));
             }
             for (var response : responses) assertTrue(scenario.await(response).hasEnqueueTasks(), response.join()::toString);
         }

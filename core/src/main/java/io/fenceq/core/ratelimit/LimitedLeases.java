@@ -52,11 +52,19 @@ final class LimitedLeases {
         removalTimer = shard.pools.context.timers.create(() -> removeIfIdle(removeLeases));
     }
 
-    /** Call at each use. A queue's new settings hold at once, so the permits of its earlier ones are returned. */
-    void updateLimit(LimitReference knownLimit) {
+    void recordUse() {
         lastUseNanos = shard.pools.context.getNanos();
         removalTimer.scheduleWithin(IDLE_TIMEOUT_NANOS);
-        if (knownLimit.getRate().getVersion() <= limit.getRate().getVersion()) return;
+    }
+
+    long getVersion() {
+        return limit.getRate().getVersion();
+    }
+
+    /** Also records a use. A queue's new settings hold at once, so the permits of its earlier ones are returned. */
+    void updateLimit(LimitReference knownLimit) {
+        recordUse();
+        if (knownLimit.getRate().getVersion() <= getVersion()) return;
         limit = knownLimit;
         endReuse();
         regularPool.discardUnusedPermits();
@@ -64,7 +72,7 @@ final class LimitedLeases {
     }
 
     boolean isCurrent(LimitReference requestedLimit) {
-        return requestedLimit.getRate().getVersion() == limit.getRate().getVersion();
+        return requestedLimit.getRate().getVersion() == getVersion();
     }
 
     LeasePermitPool acquirePool(boolean isForSkipped) {

@@ -231,7 +231,7 @@ public final class PartitionLimiter {
     }
 
     private List<PermitPool> getRemainingPools() {
-        return pools.subList(reservedPermits.size(), pools.size());
+        return reservedPermits.isEmpty() ? pools : pools.subList(reservedPermits.size(), pools.size());
     }
 
     /** Returns the reserved permits of the pools from {@code fromIndex} on. */
@@ -256,7 +256,10 @@ public final class PartitionLimiter {
 
         public boolean isValid() {
             long nowNanos = allPools.context.getNanos();
-            return !isClosed && permits.stream().allMatch(permit -> nowNanos < permit.getDeadlineNanos());
+            for (HeldPermit permit : permits) {
+                if (nowNanos >= permit.getDeadlineNanos()) return false;
+            }
+            return !isClosed;
         }
 
         /** Call once the lease is decided. Its shard counts it from then on. */

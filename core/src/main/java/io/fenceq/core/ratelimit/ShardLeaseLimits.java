@@ -76,6 +76,11 @@ public final class ShardLeaseLimits {
     }
 
     LimitedLeases getOwnLeases(QueueDescriptor queue) {
+        LimitedLeases known = leasesByLimit.get(new LimitId(queue.getQueueId(), ""));
+        if (known != null && known.getVersion() >= queue.getVersion()) {
+            known.recordUse();
+            return known;
+        }
         var limit = LimitReference.newBuilder()
                 .setQueueId(queue.getQueueId())
                 .setFirstShard(queue.getGroup().getFirstShard())

@@ -30,6 +30,7 @@ import io.fenceq.store.Member;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One run of one broker process: the production core and gateways, flushed as their event loops would. */
@@ -130,11 +131,20 @@ public final class SimulatedBroker {
 
     /** Sends one try of {@code request}, like a unary call that has no network delay. */
     public CompletableFuture<Response> submit(String clientName, Request request) {
+        return submit(clientName, request, this::drawGateway);
+    }
+
+    /** Such requests all use one gateway, and so reach an owner in order. */
+    public CompletableFuture<Response> submitInOrder(String clientName, Request request) {
+        return submit(clientName, request, () -> gateways.get(0));
+    }
+
+    private CompletableFuture<Response> submit(String clientName, Request request, Supplier<Gateway> gateway) {
         var result = new CompletableFuture<Response>();
         node.run(() -> {
             scheduler.trace(() -> node.getName() + " <- " + clientName + " " + Network.formatMessage(request));
             Consumer<Response> check = checkers.observeRequest(clientName, request);
-            drawGateway().submit(Principal.ANONYMOUS, request, response -> {
+            gateway.get().submit(Principal.ANONYMOUS, request, response -> {
                 scheduler.trace(() -> node.getName() + " -> " + clientName + " " + Network.formatMessage(response));
                 check.accept(response);
                 checkInvariant(result.complete(response), "%s was answered twice", request);

@@ -69,8 +69,8 @@ class FairnessScenarioTest {
             List<CompletableFuture<Response>> responses = new ArrayList<>();
             for (int index = 0; index < 150; index++) {
                 Request.Builder batch = Request.newBuilder();
-                for (int count = random.nextInt(10) == 0 ? 2 : 1; count > 0; count--) {
-                    String orderingKey = "payee" + random.nextInt(60);
+                for (int count = 1 + random.nextInt(2); count > 0; count--) {
+                    String orderingKey = "payee" + random.nextInt(150);
                     String taskKey = "payout" + taskKeysByOrderingKey.size();
                     taskKeysByOrderingKey.put(orderingKey, taskKey);
                     batch.getEnqueueTasksBuilder()

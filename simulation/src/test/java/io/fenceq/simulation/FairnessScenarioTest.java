@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -78,6 +80,7 @@ class FairnessScenarioTest {
                                     .getEnqueueTaskBuilder()
                                     .setFairnessKey(random.nextBoolean() ? "a" : taskKey));
                 }
+                linkOrderingKeys(batch.getEnqueueTasksBuilder());
                 responses.add(scenario.getOwner().submitInOrder("client", batch.build()));
             }
             for (var response : responses) assertTrue(scenario.await(response).hasEnqueueTasks(), response.join()::toString);
@@ -128,6 +131,16 @@ class FairnessScenarioTest {
         Request.Builder enqueue = Scenario.createEnqueue(taskKey, taskKey);
         if (!fairnessKey.equals("-")) enqueue.getEnqueueTaskBuilder().setFairnessKey(fairnessKey);
         return enqueue;
+    }
+
+    /** Adds a duplicate of the first task under the last one's ordering key, so that both keys share a request to the owner. */
+    private static void linkOrderingKeys(EnqueueTasksRequest.Builder batch) {
+        if (batch.getTasksCount() == 1) return;
+        EnqueueTaskRequest.Builder first = batch.getTasksBuilder(0);
+        first.getDeduplicationBuilder().setId(first.getTaskKey()).setWindowMillis(60_000);
+        batch.addTasks(first.clone()
+                .setTaskKey(first.getTaskKey() + "-duplicate")
+                .setOrderingKey(batch.getTasks(1).getOrderingKey()));
     }
 
     private void enqueueTasks(String fairnessKeys) {

@@ -26,3 +26,9 @@ The rejected options were not built.
 ## Result
 
 20 polling workers of two backlogged queues with 16 partitions each, on 3 brokers: 1,000 leases went to the higher priority and 183 to the lower, in 5 s.
+
+## One share, not two
+
+With several partitions, a polling worker gave the lower priority 21 to 22%. An owner with only lower priorities got an eighth of the gateway's pulls, and each owner with both gave away an eighth of the rest.
+Halving both shares would have been wrong where each owner has one priority, so an announcement now says whether its owner also has lower ones. While some owner has only those, the gateway alone counts the turns, and each pull says
+whose turn it is. In the simulation, with 4 partitions per queue on 3 brokers, the lower priority's part of 200 leases fell from 37 to 24 for polls, and from 35 to 24 for a stream. With 1, 2 or 12 partitions it stayed at 20 to 28.

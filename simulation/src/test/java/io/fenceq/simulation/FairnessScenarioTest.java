@@ -83,12 +83,14 @@ class FairnessScenarioTest {
                 linkOrderingKeys(batch.getEnqueueTasksBuilder());
                 responses.add(scenario.getOwner().submitInOrder("client", batch.build()));
             }
-            for (var response : responses) assertTrue(scenario.await(response).hasEnqueueTasks(), response.join()::toString);
+            for (var response : responses)
+                assertTrue(scenario.await(response).hasEnqueueTasks(), response.join()::toString);
         }
 
         taskKeysByOrderingKey.asMap().forEach((orderingKey, taskKeys) -> {
-            List<Long> taskIds =
-                    taskKeys.stream().map(key -> scenario.getRecord(key).getTaskId()).toList();
+            List<Long> taskIds = taskKeys.stream()
+                    .map(key -> scenario.getRecord(key).getTaskId())
+                    .toList();
             assertEquals(taskIds.stream().sorted().toList(), taskIds, orderingKey);
         });
     }

@@ -60,7 +60,8 @@ class PriorityScenarioTest {
     void leavesOneLeaseInEightToLowerPriorityWithAnyPartitionCount(int partitionCount, boolean isPolling) {
         scenario = new Scenario(3, 12, 1, BrokerOptions.getDefaults());
         scenario.createQueueWithTasks(PAYOUTS, partitionCount, QueueSettings.newBuilder(), 300);
-        scenario.createQueueWithTasks(REFUNDS, partitionCount, QueueSettings.newBuilder().setPriority(5), 400);
+        scenario.createQueueWithTasks(
+                REFUNDS, partitionCount, QueueSettings.newBuilder().setPriority(5), 400);
 
         if (isPolling) completeTasks(200);
         else startWorker(findOwner(PAYOUTS), 8);

@@ -82,8 +82,8 @@ final class WaitingEnqueues implements Iterable<Enqueue> {
     boolean mayPrecede(Enqueue enqueue) {
         if (fairOrder == null) return !arrivalOrder.isEmpty();
         for (NewTask task : enqueue.call.tasks) {
-            if (task.orderingKey.length > 0 && fairOrder.lastRoundsByKeyHash.containsKey(FairOrder.hashOrderingKey(task)))
-                return true;
+            if (task.orderingKey.length > 0
+                    && fairOrder.lastRoundsByKeyHash.containsKey(FairOrder.hashOrderingKey(task))) return true;
         }
         return false;
     }

@@ -255,7 +255,8 @@ public final class WorkScheduler {
     private void startOverdueEnqueues(EnqueueFlow flow) {
         while (!flow.isEmpty()
                 && windows.hasCapacity()
-                && (flow.hasYieldedLongEnough(context.getNanos()) || !owner.hasYieldingCapacity())) startFirstEnqueue(flow);
+                && (flow.hasYieldedLongEnough(context.getNanos()) || !owner.hasYieldingCapacity()))
+            startFirstEnqueue(flow);
     }
 
     /** While regular work waits, its latency is lost anyway, so bulk work gets its fair share of the whole window. */

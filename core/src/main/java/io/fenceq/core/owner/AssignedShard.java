@@ -14,7 +14,6 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.Shard;
-import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.ShardListener;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.request.RequestOperations;
@@ -82,7 +81,8 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
     @Override
     public boolean isBehindBacklog(ShardCall call) {
         QueuePartition partition = shard == null ? null : shard.partitions.findPartition(call.getFirstQueueId());
-        return partition != null && partition.readyTasks.hasBacklog(call.tasks.get(0).options.getFairnessKey());
+        return partition != null
+                && partition.readyTasks.hasBacklog(call.tasks.get(0).options.getFairnessKey());
     }
 
     private void admitCall(ShardCall call) {

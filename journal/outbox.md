@@ -18,7 +18,7 @@
 - Failures are stored in the row, so the relay keeps no state per failed key. A row that has failed is sent alone, because the SDK's atomic batches also refuse the valid rows before a bad one.
 - Relayed rows move to a second table, so the index of pending rows stays small.
 
-**Measured.** The setup is in [the manual](../docs/outbox.md#speed). Each figure is a run of 200,000 rows with as many keys.
+**Measured.** The method is in [the manual](../docs/outbox.md#speed); these runs had 4 busy vCPUs. Each figure is a run of 200,000 rows with as many keys.
 
 | Version | Rows/s | CPU of the relay's database session (s) |
 |---|---|---|
@@ -27,5 +27,8 @@
 
 The cost rose after the table had first been emptied. The guess was that the planner then looks IDs up by scanning that whole index; the condition rules this plan out, and the plans themselves were not captured.
 The two versions were not timed alternately, and the machine was busy.
+
+One key then reached 31,000 to 33,000 rows/s. The manual's later runs, on saturated CPUs, miss the goal of 30,000 for one key and in a JVM's first run.
+The SDK's pipelining was suspected, and is not the cause. Three alternating JVMs each relayed one key three times; their last runs reached 24,226, 25,977 and 26,706 rows/s with it, and 20,967, 25,885 and 25,307 without.
 
 **Tests.** `OutboxTest`. The testers' four scripts compiled the example, so they were adapted to the library's calls, with the same checks.

@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fenceq.store.LayoutCodec;
 import io.fenceq.store.Member;
@@ -9,6 +10,7 @@ import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Members;
 import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.store.raft.rpc.PauseForecast;
 import io.fenceq.store.raft.rpc.ViewUpdate;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
@@ -29,6 +31,7 @@ final class MembershipClient {
     private final Consumer<ByteBuf> broadcaster;
     private final Deque<PendingHeartbeat> pendingHeartbeats = new ArrayDeque<>();
     private final SortedMap<String, Member> memberByName = new TreeMap<>();
+    private final PauseForecast pauseForecast = new PauseForecast(PauseForecast.findOldGeneration());
     private Consumer<MembershipView> viewListener = view -> {};
     private MembershipView view = new MembershipView(0, List.of());
     private long digest = ViewUpdate.EMPTY_DIGEST;
@@ -57,6 +60,9 @@ final class MembershipClient {
         pendingHeartbeats.addLast(new PendingHeartbeat(--lastRequestId, callback));
         lastMember = member;
         lastHeartbeatNanos = System.nanoTime();
+        pauseForecast.recordHeartbeat(
+                NANOSECONDS.toMillis(lastHeartbeatNanos),
+                Heartbeat.INTERVAL_MILLIS * MembershipView.getHeartbeatFactor(view.members().size()));
         transmitHeartbeat(member);
     }
 
@@ -109,7 +115,8 @@ final class MembershipClient {
                 digest,
                 memberByName.size(),
                 isViewOutdated,
-                memberByName.containsKey(member.name()));
+                memberByName.containsKey(member.name()),
+pauseForecast.getExtraTimeoutMillis());
         broadcaster.accept(heartbeat.encode(Messages.startFrame(Messages.HEARTBEAT, lastRequestId)));
     }
 

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
  * @param viewDigest the digest of that view's members; see {@link Members#computeDigest}
  * @param isViewOutdated whether the sender missed an update, and cannot apply further deltas
  * @param isInView whether the sender's view includes the sender's name
+ * @param extraTimeoutMillis by how much the sender's timeout is extended, because it expects to pause
  */
 public record Heartbeat(
         Member member,
@@ -17,11 +18,12 @@ public record Heartbeat(
         long viewDigest,
         int viewMemberCount,
         boolean isViewOutdated,
-        boolean isInView) {
+        boolean isInView,
+        int extraTimeoutMillis) {
     /** Brokers send a heartbeat at least this often, times {@code MembershipView.getHeartbeatFactor}. */
     public static final long INTERVAL_MILLIS = 200;
 
-    /** A member is removed after at most this long without a heartbeat, times {@code MembershipView.getHeartbeatFactor}. */
+    /** The long timeout of a silent member, times {@code MembershipView.getHeartbeatFactor}. */
     public static final long SILENCE_TIMEOUT_MILLIS = 1_200;
 
     public ByteBuf encode(ByteBuf output) {
@@ -30,7 +32,8 @@ public record Heartbeat(
                 .writeLong(viewDigest)
                 .writeInt(viewMemberCount)
                 .writeBoolean(isViewOutdated)
-                .writeBoolean(isInView);
+                .writeBoolean(isInView)
+.writeInt(extraTimeoutMillis);
     }
 
     public static Heartbeat decode(ByteBuf input) {
@@ -40,6 +43,7 @@ public record Heartbeat(
                 input.readLong(),
                 input.readInt(),
                 input.readBoolean(),
-                input.readBoolean());
+                input.readBoolean(),
+input.readInt());
     }
 }

@@ -131,7 +131,8 @@ final class MemberRegistry {
         timeoutMillis = Math.max(timeoutMillis, longTimeoutMillis * falseRemovals.computeTimeoutFactor(nowMillis));
         for (Registration registration : List.copyOf(getRegistrations())) {
             long silenceMillis = nowMillis - registration.heartbeatMillis();
-            if (silenceMillis >= Math.max(timeoutMillis, isNew(registration, nowMillis) ? longTimeoutMillis : 0)) {
+            if (silenceMillis - registration.heartbeat().extraTimeoutMillis()
+                    >= Math.max(timeoutMillis, isNew(registration, nowMillis) ? longTimeoutMillis : 0)) {
                 removeMember(registration.getMember(), "it sent no heartbeat for " + silenceMillis + " ms", nowMillis);
             }
         }

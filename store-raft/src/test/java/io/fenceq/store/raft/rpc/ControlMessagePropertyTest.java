@@ -24,7 +24,7 @@ class ControlMessagePropertyTest {
 
     @Test
     void decodesOrRefusesEveryCorruption() {
-        checkDecoder(new Heartbeat(MEMBER, 2, 3, 4, true, false), Heartbeat::encode, Heartbeat::decode);
+        checkDecoder(new Heartbeat(MEMBER, 2, 3, 4, true, false, 5), Heartbeat::encode, Heartbeat::decode);
         checkDecoder(new ViewUpdate(1, 2, List.of("old"), List.of(MEMBER)), ViewUpdate::encode, ViewUpdate::decode);
         checkDecoder(
                 new ViewUpdate(1, 2, List.of(), Collections.nCopies(100, MEMBER)),

@@ -65,7 +65,7 @@ class MemberRegistryTest implements MemberRegistry.Listener {
             nowMillis += Heartbeat.INTERVAL_MILLIS;
             for (int index = 0; index < memberCount; index++) {
                 var heartbeat =
-                        new Heartbeat(new Member("broker-" + index, index, "", "", false), 0, 0, 0, false, false);
+                        new Heartbeat(new Member("broker-" + index, index, "", "", false), 0, 0, 0, false, false, 0);
                 if (index != silentIndex) registry.recordHeartbeat(null, -nowMillis, heartbeat, nowMillis);
             }
             registry.expireMembers(nowMillis);

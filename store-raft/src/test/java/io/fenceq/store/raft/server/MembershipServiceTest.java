@@ -91,12 +91,12 @@ class MembershipServiceTest {
         service = new MembershipService(nowMillis);
         service.setLeaderTerm(2, nowMillis);
         service.handleHeartbeat(
-                first, 1, new Heartbeat(first.member, previousVersion, digest, 2, false, false), nowMillis);
+                first, 1, new Heartbeat(first.member, previousVersion, digest, 2, false, false, 0), nowMillis);
         service.publishChanges(nowMillis);
         assertEquals(List.of(), first.updates);
 
         service.handleHeartbeat(
-                second, 1, new Heartbeat(second.member, previousVersion, digest, 2, false, false), nowMillis);
+                second, 1, new Heartbeat(second.member, previousVersion, digest, 2, false, false, 0), nowMillis);
         service.publishChanges(nowMillis);
         ViewUpdate update = first.getLastUpdate();
         assertEquals(new ViewUpdate(update.version(), digest, List.of(), List.of()), update);
@@ -109,7 +109,7 @@ class MembershipServiceTest {
             int previousMemberCount, boolean isViewExpected) {
         advanceTime(2 * SILENCE_TIMEOUT_MILLIS, first, second);
         service.handleHeartbeat(
-                first, 1, new Heartbeat(first.member, 1, 99, previousMemberCount, false, false), nowMillis);
+                first, 1, new Heartbeat(first.member, 1, 99, previousMemberCount, false, false, 0), nowMillis);
         service.handleDisconnect(second, nowMillis);
 
         service.setLeaderTerm(2, nowMillis);
@@ -142,7 +142,7 @@ class MembershipServiceTest {
     @Test
     void newLeaderWaitsIfItHasLostMostMembers() {
         advanceTime(2 * SILENCE_TIMEOUT_MILLIS, first, second, third);
-        service.handleHeartbeat(first, 1, new Heartbeat(first.member, 1, 99, 3, false, false), nowMillis);
+        service.handleHeartbeat(first, 1, new Heartbeat(first.member, 1, 99, 3, false, false, 0), nowMillis);
         service.handleDisconnect(second, nowMillis);
         service.handleDisconnect(third, nowMillis);
 
@@ -226,7 +226,7 @@ class MembershipServiceTest {
         startWithMembers(first, second);
         first.updates.clear();
         Broker replacedConnection = new Broker("second");
-        var heartbeat = new Heartbeat(second.member, 0, ViewUpdate.EMPTY_DIGEST, 0, false, false);
+        var heartbeat = new Heartbeat(second.member, 0, ViewUpdate.EMPTY_DIGEST, 0, false, false, 0);
 
         service.handleHeartbeat(second, -9, heartbeat, nowMillis);
         service.handleHeartbeat(replacedConnection, -8, heartbeat, nowMillis);
@@ -244,7 +244,7 @@ class MembershipServiceTest {
         service.publishChanges(nowMillis);
         first.updates.clear();
 
-        service.handleHeartbeat(second, 1, new Heartbeat(second.member, oldVersion, 99, 2, false, true), nowMillis);
+        service.handleHeartbeat(second, 1, new Heartbeat(second.member, oldVersion, 99, 2, false, true, 0), nowMillis);
         service.publishChanges(nowMillis);
         assertEquals(List.of(), first.updates);
         assertEquals(List.of(first.member), second.getLastUpdate().updatedMembers());
@@ -370,7 +370,7 @@ class MembershipServiceTest {
     void sendsTheWholeViewToASubscriberThatMissedADelta() {
         startWithMembers(first, second);
         first.updates.clear();
-        service.handleHeartbeat(first, 1, new Heartbeat(first.member, 1, 99, 2, true, false), nowMillis);
+        service.handleHeartbeat(first, 1, new Heartbeat(first.member, 1, 99, 2, true, false, 0), nowMillis);
         service.publishChanges(nowMillis);
         assertEquals(ViewUpdate.EMPTY_DIGEST, first.getLastUpdate().baseDigest());
         assertEquals(2, first.getLastUpdate().updatedMembers().size());
@@ -420,7 +420,8 @@ class MembershipServiceTest {
                         ViewUpdate.EMPTY_DIGEST,
                         broker.viewMemberCount,
                         false,
-                        broker.isInView),
+                        broker.isInView,
+0),
                 nowMillis);
     }
 

@@ -12,6 +12,7 @@ import java.util.Map;
  * @param isSlow whether a signal of the sender is above its limit
  * @param isSaturated whether the sender is busy and has no capacity for further work
  * @param usedCores the sender's recent CPU time per unit of time
+ * @param loopUtilization the share of a core that the sender's busiest request thread has recently used
  * @param zone empty if the sender has none
  * @param valuesBySignal what the receiver compares itself with; a signal without recent samples is absent
  */
@@ -21,11 +22,12 @@ public record HealthReport(
         boolean isDrained,
         boolean isSaturated,
         double usedCores,
+double loopUtilization,
         String zone,
         Map<Signal, Double> valuesBySignal) {
     public ByteBuf encode(ByteBuf output) {
         output.writeLong(tickCount).writeBoolean(isSlow).writeBoolean(isDrained);
-        output.writeBoolean(isSaturated).writeDouble(usedCores);
+        output.writeBoolean(isSaturated).writeDouble(usedCores).writeDouble(loopUtilization);
         Frames.writeString(output, zone);
         for (Signal signal : Signal.values()) output.writeDouble(valuesBySignal.getOrDefault(signal, Double.NaN));
         return output;
@@ -38,6 +40,7 @@ public record HealthReport(
                 input.readBoolean(),
                 input.readBoolean(),
                 input.readBoolean(),
+                input.readDouble(),
                 input.readDouble(),
                 Frames.readString(input),
                 values);

@@ -94,6 +94,7 @@ public final class SlownessDetector {
     private Map<Signal, Double> reportedValues = Map.of();
     private @Nullable Signal drainReason;
     private double reportedCores;
+    private double reportedLoopUtilization;
     private boolean isSlow;
     private boolean isSaturated;
     private boolean isPeerWaiting;
@@ -138,7 +139,7 @@ public final class SlownessDetector {
 
     public HealthReport createReport() {
         return new HealthReport(
-                tickCount, isSlow, policy.isDrained(), isSaturated, reportedCores, zone, reportedValues);
+                tickCount, isSlow, policy.isDrained(), isSaturated, reportedCores, reportedLoopUtilization, zone, reportedValues);
     }
 
     public void recordCpuWait(long nanos) {
@@ -201,6 +202,7 @@ public final class SlownessDetector {
         List.of(cpuWaitMillis, syncMillis, usedCores, loopUtilization).forEach(SignalWindow::endPeriod);
         linksByPeerName.values().forEach(ProbedLink::endPeriod);
         reportedCores = usedCores.computeMedian();
+        reportedLoopUtilization = loopUtilization.computeMedian();
         isSaturated = hasExhaustedResource() && reportedCores >= MIN_BUSY_CORES;
         // The worst link may be the one to the peer that asks.
         reportedValues = collectValues(
@@ -217,7 +219,7 @@ public final class SlownessDetector {
                 .min()
                 .orElse(0);
         return queueingMillis + cpuWaitMillis.computeMedian() > SATURATED_QUEUEING_MILLIS
-                || loopUtilization.computeMedian() > SATURATED_LOOP_UTILIZATION;
+                || reportedLoopUtilization > SATURATED_LOOP_UTILIZATION;
     }
 
     /** {@code lossRank} selects one of the links' loss counts, in ascending order. */
@@ -260,7 +262,7 @@ public final class SlownessDetector {
         if (remainingExcess != null && policy.isRecovering()) LOG.info("{} is still slow {}", name, remainingExcess);
         Verdict verdict = remainingExcess == null ? Verdict.RECOVERED : Verdict.MARGINAL;
         if (excess != null) verdict = isUnproductive() ? Verdict.SLOW_AND_UNPRODUCTIVE : Verdict.SLOW;
-        policy.endPeriod(verdict, getPeerState(), arePeersSaturated());
+        policy.endPeriod(verdict, getPeerState(), arePeersSaturated(excess));
         boolean wasSlow = isSlow;
         isSlow = excess != null;
         if (!wasSlow && isWaitingForCapacity())
@@ -285,12 +287,19 @@ public final class SlownessDetector {
         return usedCores.getPeakValue().orElse(0.0) < UNPRODUCTIVE_SHARE * peerCores;
     }
 
-    /** One of two peers is enough, because each would get half of this process's work. */
-    private boolean arePeersSaturated() {
-        long saturatedCount =
-                streamWorkingReports().filter(HealthReport::isSaturated).count();
-        return saturatedCount > 0
-                && 2 * saturatedCount >= streamWorkingReports().count();
+    /**
+     * One of two peers is enough, because each would get half of this process's work. That work can itself cause waits for a
+     * CPU, which would move with it, so for those the peers are judged with their share of it.
+     */
+    private boolean arePeersSaturated(@Nullable Excess excess) {
+        long peerCount = streamWorkingReports().count();
+        boolean mayBeOverloaded = excess != null && excess.signal() == Signal.CPU_STARVATION && !policy.isDrained();
+        double addedUtilization = mayBeOverloaded ? reportedLoopUtilization / (double) peerCount : 0;
+        long saturatedCount = streamWorkingReports()
+                .filter(report ->
+                        report.isSaturated() || report.loopUtilization() + addedUtilization > SATURATED_LOOP_UTILIZATION)
+                .count();
+        return saturatedCount > 0 && 2 * saturatedCount >= peerCount;
     }
 
     /** Returns the first signal that is further than {@code fraction} of the range from the peers' value to the limit. */

@@ -38,6 +38,17 @@ class SlownessDetectorTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.7, 0", "0.5, 1"})
+    void drainsABusyMachineForItsCpuWaitsOnlyIfItsLoadFitsItsPeers(double loopUtilization, int expectedDrainCount) {
+        runSeeds(3, cluster -> {
+            cluster.machines.forEach(machine -> machine.loopUtilization = loopUtilization);
+            cluster.machines.get(1).injectFault(Signal.CPU_STARVATION);
+            cluster.runSeconds(25);
+            assertEquals(expectedDrainCount, cluster.countDrains());
+        });
+    }
+
     @Test
     void detectsPacketLossWithinFourSecondsInNineOfTenRuns() {
         int detectedCount = 0;
@@ -369,7 +380,7 @@ class SlownessDetectorTest {
     @Test
     void encodesReportWithAbsentSignals() {
         var report = new HealthReport(
-                7, true, false, true, 2.5, "zone", Map.of(Signal.SLOW_DISK, 1.5, Signal.PACKET_LOSS, 0.0));
+                7, true, false, true, 2.5, 0.5, "zone", Map.of(Signal.SLOW_DISK, 1.5, Signal.PACKET_LOSS, 0.0));
 
         assertEquals(report, HealthReport.decode(report.encode(Unpooled.buffer())));
     }

@@ -11,6 +11,7 @@ import io.fenceq.broker.runtime.BufferedSecureRandom;
 import io.fenceq.broker.runtime.OwnerLoop;
 import io.fenceq.broker.runtime.PeerLink;
 import io.fenceq.broker.runtime.RoleLoop;
+import io.fenceq.broker.runtime.StoreQueueingMeter;
 import io.fenceq.core.BrokerCore;
 import io.fenceq.core.GatewayThread;
 import io.fenceq.core.OwnerRole;
@@ -81,9 +82,10 @@ public final class Broker implements AutoCloseable {
             Function<EventLoop, CompletableFuture<Store>> storeConnector,
             Consumer<Throwable> onFatalError)
             throws IOException {
-        var first = new OwnerLoop<BrokerCore>("fenceq-core", config.batchInterval(), onFatalError);
+        var queueingMeter = new StoreQueueingMeter();
+        var first = new OwnerLoop<BrokerCore>("fenceq-core", config.batchInterval(), queueingMeter, onFatalError);
         List<OwnerLoop<OwnerRole>> further = IntStream.range(1, config.ownerThreadCount())
-                .mapToObj(index -> new OwnerLoop<OwnerRole>("fenceq-owner", config.batchInterval(), onFatalError))
+                .mapToObj(index -> new OwnerLoop<OwnerRole>("fenceq-owner", config.batchInterval(), queueingMeter, onFatalError))
                 .toList();
         try {
             return new Broker(config, security, first, further, storeConnector, onFatalError);
@@ -122,7 +124,7 @@ public final class Broker implements AutoCloseable {
                 security,
                 coreLoop,
                 health::isDrainedAsSlow,
-                eventLoop -> new RoleLoop<>(eventLoop, onFatalError));
+                eventLoop -> new RoleLoop<>(eventLoop, firstOwnerLoop.queueingMeter, onFatalError));
         gatewayLoops = clientServer.getGatewayLoops();
         self = new Member(
                 config.name(),

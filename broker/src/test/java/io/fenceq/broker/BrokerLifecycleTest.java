@@ -17,6 +17,7 @@ import com.google.common.reflect.Reflection;
 import io.fenceq.broker.config.BrokerConfig;
 import io.fenceq.broker.config.BrokerSecurity;
 import io.fenceq.broker.runtime.RoleLoop;
+import io.fenceq.broker.runtime.StoreQueueingMeter;
 import io.fenceq.core.BrokerCore;
 import io.fenceq.core.membership.BrokerLocation;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -277,7 +278,7 @@ class BrokerLifecycleTest {
     @Test
     void reportsExceptionFromCoreAndRunsNothingAfterIt() throws Exception {
         CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-        var coreLoop = new RoleLoop<BrokerCore>(EventLoops.createEventLoop("fenceq-core"), fatalError::complete);
+        var coreLoop = new RoleLoop<BrokerCore>(EventLoops.createEventLoop("fenceq-core"), new StoreQueueingMeter(), fatalError::complete);
         IllegalStateException violation = new IllegalStateException("violated invariant");
         AtomicBoolean hasContinued = new AtomicBoolean();
         coreLoop.execute(() -> {

@@ -17,8 +17,10 @@ import java.util.function.Consumer;
 final class CoreStore implements Store {
     private final Store store;
     private final RoleLoop<?> coreLoop;
+    private final StoreQueueingMeter queueingMeter;
 
-    CoreStore(Store store, RoleLoop<?> coreLoop) {
+    CoreStore(Store store, RoleLoop<?> coreLoop, StoreQueueingMeter queueingMeter) {
+        this.queueingMeter = queueingMeter;
         this.store = store;
         this.coreLoop = coreLoop;
     }
@@ -35,7 +37,11 @@ final class CoreStore implements Store {
 
     @Override
     public void write(int group, List<WriteOperation> operations, Consumer<List<WriteResult>> callback) {
-        store.write(group, operations, wrapCallback(callback));
+        long startNanos = EventClock.readNanos();
+        store.write(group, operations, wrapCallback(results -> {
+            queueingMeter.recordWrite(group, startNanos, coreLoop.getClock().getNanos());
+            callback.accept(results);
+        }));
     }
 
     @Override

@@ -14,10 +14,14 @@ import java.util.function.Function;
 public final class OwnerLoop<R extends Role> {
     public final RoleLoop<R> roleLoop;
 
+    /** Shared by all threads of the broker. */
+    public final StoreQueueingMeter queueingMeter;
+
     private CompletableFuture<Store> pendingStore = new CompletableFuture<>();
 
-    public OwnerLoop(String threadName, Duration batchInterval, Consumer<Throwable> onFatalError) {
-        roleLoop = new RoleLoop<>(EventLoops.createEventLoop(threadName, batchInterval.toNanos()), onFatalError);
+    public OwnerLoop(String threadName, Duration batchInterval, StoreQueueingMeter queueingMeter, Consumer<Throwable> onFatalError) {
+        this.queueingMeter = queueingMeter;
+        roleLoop = new RoleLoop<>(EventLoops.createEventLoop(threadName, batchInterval.toNanos()), queueingMeter, onFatalError);
     }
 
     public CompletableFuture<Store> connectToStore(Function<EventLoop, CompletableFuture<Store>> storeConnector) {
@@ -35,7 +39,7 @@ public final class OwnerLoop<R extends Role> {
                 roleLoop,
                 roleLoop.getClock(),
                 new BufferedSecureRandom(),
-                new CoreStore(pendingStore.join(), roleLoop));
+                new CoreStore(pendingStore.join(), roleLoop, queueingMeter));
     }
 
     /** Stops the role and closes the store client. Must be called on another thread. */

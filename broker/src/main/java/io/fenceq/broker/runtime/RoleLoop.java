@@ -25,7 +25,7 @@ public final class RoleLoop<R extends Role> implements RoleExecutor {
 
     private final EventLoop eventLoop;
     private final EventClock clock = new EventClock();
-    private final LoadPacing pacing = new LoadPacing();
+    private final LoadPacing pacing;
     private final Consumer<Throwable> onFatalError;
     private final Runnable flushTask = this::flushRole;
     private final Runnable timerTask = this::handleTimer;
@@ -38,7 +38,8 @@ public final class RoleLoop<R extends Role> implements RoleExecutor {
     private boolean isDraining;
     private boolean isStopped;
 
-    public RoleLoop(EventLoop eventLoop, Consumer<Throwable> onFatalError) {
+    public RoleLoop(EventLoop eventLoop, StoreQueueingMeter queueingMeter, Consumer<Throwable> onFatalError) {
+        pacing = new LoadPacing(clock::getCpuNanos, queueingMeter::getQueueingNanos);
         this.eventLoop = eventLoop;
         this.onFatalError = onFatalError;
     }

@@ -10,6 +10,7 @@ import io.fenceq.broker.http.ClientConnection;
 import io.fenceq.broker.http.ConnectionBudget;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.runtime.RoleLoop;
+import io.fenceq.broker.runtime.StoreQueueingMeter;
 import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.core.gateway.Gateway;
 import io.fenceq.protocol.v1.Request;
@@ -75,7 +76,7 @@ class AnsweredCallMemoryTest {
     private WeakReference<?> submitRequest(Exchange exchange) {
         var callGate = new CallGate(() -> false);
         callGate.open();
-        var loop = new RoleLoop<Gateway>(exchange.getEventLoop(), Assertions::fail);
+        var loop = new RoleLoop<Gateway>(exchange.getEventLoop(), new StoreQueueingMeter(), Assertions::fail);
         var access = new GatewayAccess(
                 List.of(loop), new AccessControl(null), callGate, Duration.ZERO, new MemoryBudget(1 << 20));
         var response = access.submitRequest(exchange, Request.getDefaultInstance());

@@ -5,11 +5,21 @@ import static io.fenceq.broker.runtime.LoadPacing.PERIOD_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadPacingTest {
+    @ParameterizedTest
+    @CsvSource({"0.5, 1.5, 0", "0.5, 4, 2", "0.5, 100, 4", "0.05, 100, 0"})
+    void followsTheQueueingOfWritesOnlyIfTheThreadIsBusy(double utilization, double queueingMillis, double expectedMillis) {
+        var pacing = new LoadPacing(() -> (long) (utilization * PERIOD_NANOS), () -> (long) (1e6 * queueingMillis));
+
+        assertEquals((long) (1e6 * expectedMillis), pacing.updateInterval(PERIOD_NANOS, 0));
+    }
+
     @Test
     void followsTheRateOfTheLastPeriod() {
-        var pacing = new LoadPacing();
+        var pacing = new LoadPacing(() -> 0, () -> 0);
 
         assertEquals(0, pacing.updateInterval(PERIOD_NANOS, 1_000));
         assertEquals(0, pacing.updateInterval(PERIOD_NANOS + 1, 4_000));

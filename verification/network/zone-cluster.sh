@@ -28,9 +28,11 @@ get_host_cpus() {
 
 # Starts the node $1 on the host $2, with the further arguments as its command.
 start_process() {
-  local cpus
+  local cpus java_options=${FENCEQ_JAVA_OPTIONS:-}
   cpus=$(get_host_cpus "$2")
-  "$network_tool" run "$network" "$2" ${cpus:+taskset -c "$cpus"} "$fenceq" "${@:3}" \
+  # The brokers share this machine's memory, so they have the heap limit of a local cluster's.
+  if [[ $3 == broker ]]; then java_options="-XX:ErgoHeapSizeLimit=3072m $java_options"; fi
+  FENCEQ_JAVA_OPTIONS=$java_options "$network_tool" run "$network" "$2" ${cpus:+taskset -c "$cpus"} "$fenceq" "${@:3}" \
     --allow-insecure-network-access >>"$data_directory/$1.log" 2>&1 &
   pid_by_node[$1]=$!
   disown

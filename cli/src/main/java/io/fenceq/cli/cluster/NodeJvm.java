@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 public final class NodeJvm {
     private static final long MIN_HEAP_MEBIBYTES = 512;
 
+    private static final long MAX_BROKER_HEAP_MEBIBYTES = 3072;
     private static final int MAX_COLLECTOR_THREADS = 8;
 
     private NodeJvm() {}
@@ -52,6 +53,7 @@ public final class NodeJvm {
         if (reservesHeap && System.getProperty("os.name").equals("Linux")) command.add("-XX:+UseTransparentHugePages");
         double heapPercentage = computeHeapPercentage(nodeCount);
         command.add("-XX:MaxRAMPercentage=" + heapPercentage);
+        if (role.equals("broker")) command.add("-XX:ErgoHeapSizeLimit=" + MAX_BROKER_HEAP_MEBIBYTES + "m");
         if (!reservesHeap) command.add("-XX:InitialRAMPercentage=" + heapPercentage / 4);
         // With less than a core per node, the optimizing compiler would take most of the CPU for the first minutes.
         if (coresPerNode == 0) command.add("-XX:TieredStopAtLevel=1");

@@ -683,6 +683,20 @@ class ProducerTest {
     }
 
     @Test
+    void waitsTwiceAsLongOnASilentSharedConnection() {
+        environment.sharesConnections = true;
+        enqueue("q", "charge", "k");
+        takeEnqueue("charge");
+        ScriptedStream first = getStream();
+        first.isSilent = true;
+
+        environment.advance(1_250);
+        assertFalse(first.isClosed);
+        environment.advance(125);
+        assertTrue(first.isClosed);
+    }
+
+    @Test
     void failsOverAfterSilenceButNotAfterItsOwnPause() {
         enqueue("q", "charge", "k");
         takeEnqueue("charge");

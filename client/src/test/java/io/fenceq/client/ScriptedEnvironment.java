@@ -28,6 +28,7 @@ final class ScriptedEnvironment implements ClientEnvironment {
     final List<ScriptedStream> streams = new ArrayList<>();
     boolean isRefusingConnections;
     boolean areNewStreamsSilent;
+    boolean sharesConnections;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::sequence));
@@ -38,6 +39,11 @@ final class ScriptedEnvironment implements ClientEnvironment {
     @Override
     public long getTimeNanos() {
         return nowMillis * 1_000_000;
+    }
+
+    @Override
+    public boolean sharesConnections() {
+        return sharesConnections;
     }
 
     @Override

@@ -64,6 +64,9 @@ public final class BrokerConnection {
     /** For this long after a silent stream, the limit is doubled, because the cause may be a slow link or an overload. */
     private static final long SILENCE_BACKOFF_MILLIS = 30_000;
 
+    /** Workers share connections if they are thousands, and their move costs more than waiting for a garbage collection. */
+    private static final int SHARED_CONNECTION_SILENCE_FACTOR = 2;
+
     private static final int MAX_CONNECTING_TICKS = 24;
 
     /** A paused broker's kernel accepts connections. After these waits for a first frame, a further address is tried. */
@@ -368,7 +371,9 @@ public final class BrokerConnection {
     }
 
     private int getMaxSilentTicks(BrokerStream stream, long nowMillis) {
-        if (nowMillis < silenceBackoffEndMillis) return 2 * MAX_SILENT_TICKS;
+        int factor = nowMillis < silenceBackoffEndMillis ? 2 : 1;
+        if (environment.sharesConnections()) factor *= SHARED_CONNECTION_SILENCE_FACTOR;
+        if (factor > 1) return factor * MAX_SILENT_TICKS;
         return stream.hasExchanges() && observer.hasOtherReadyConnection()
                 ? MAX_SILENT_TICKS_WITH_ALTERNATIVE
                 : MAX_SILENT_TICKS;

@@ -25,6 +25,11 @@ public interface ClientEnvironment {
 
     void schedule(long delayMillis, Runnable action);
 
+    /** Returns whether the streams of several workers share each connection. */
+    default boolean sharesConnections() {
+        return false;
+    }
+
     /** Starts an OpenStream call to the broker at {@code address}. The connection is not that of a call that has ended. */
     Link<ClientFrame> connect(String address, LinkListener<ServerFrame> listener);
 }

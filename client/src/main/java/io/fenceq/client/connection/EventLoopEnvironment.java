@@ -56,6 +56,11 @@ final class EventLoopEnvironment implements ClientEnvironment {
     }
 
     @Override
+    public boolean sharesConnections() {
+        return sharesConnections;
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return random;
     }

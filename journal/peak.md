@@ -107,3 +107,8 @@ A paused or cut-off machine and the case with one ordering group did not run.
 
 **4. Cache misses and packets.** A task costs its owner almost 40 µs, and no line has over 1.4% of that. Nearly every operation meets a cold shard, partition and task,
 and there is about one commit per task. Half of a gateway's time is spent on packets that each carry one task or one completion.
+
+## Second round
+
+**Question for borrowed machines.** On 12 local cores the generator of `peak` saturates at 20,000 tasks/s, before the servers do. With three machines of 8 cores and separate generators:
+what ends the service under overload, where does the time of a kill and of a return go, and do the changes remove both with default settings?

@@ -261,6 +261,11 @@ public final class BrokerCore implements Role {
         }
 
         @Override
+        public boolean isAnyLoading() {
+            return owners.stream().anyMatch(owner -> !owner.getStatus().isSettled());
+        }
+
+        @Override
         public boolean isAnyStalled() {
             return owners.stream().anyMatch(owner -> owner.isStalled(context.getNanos()));
         }

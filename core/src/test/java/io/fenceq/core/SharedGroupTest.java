@@ -125,6 +125,21 @@ class SharedGroupTest {
     }
 
     @Test
+    void takesOverAFewPagesOfPartitionsByScanningThem() {
+        int taskCount = options.maxPageRows() * 2 / 3;
+        for (int index = 0; index < taskCount; index++)
+            broker.enqueueTasks("queue-" + index, "account", "task-" + index);
+        broker.takeReads();
+
+        broker.restart();
+
+        assertTrue(broker.takeReads().stream()
+                .anyMatch(read -> read instanceof ReadOperation.Scan scan && scan.fromKey()[0] == RowKeys.PARTITION));
+        assertEquals(taskCount - 1, surveyBacklog().getCounts().getWaiting());
+        assertEquals(taskCount, broker.drainTasks().size());
+    }
+
+    @Test
     void takesOverMorePartitionsWithTasksThanOnePageHolds() {
         for (int index = 0; index < QUEUE_COUNT; index++)
             broker.enqueueTasks("queue-" + index, "account", "task-" + index);

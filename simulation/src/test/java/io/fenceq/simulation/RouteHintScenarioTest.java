@@ -56,6 +56,19 @@ class RouteHintScenarioTest {
     }
 
     @Test
+    void spreadsAReturningWorkerOnlyOnceTheRestOfItsPoolCouldHaveArrived() {
+        var settings = new LocalityProbe.Settings();
+        settings.producerCount = 0;
+        var probe = new LocalityProbe(settings);
+
+        List<List<String>> hints = subscribeWorkers(probe, 1, /* slotCount= */ 64, "broker-0", /* isResumed= */ true);
+        probe.scheduler.runFor(9_000 * MILLI);
+        assertEquals(List.of(), hints);
+        probe.scheduler.runFor(1_000 * MILLI);
+        assertEquals(List.of(settings.brokerCount), hints.stream().map(List::size).toList());
+    }
+
+    @Test
     void readsAheadFromTheMissedNamespaceAndWrapsAround() {
         var settings = new LocalityProbe.Settings();
         settings.queueCount = 900;
@@ -100,6 +113,11 @@ class RouteHintScenarioTest {
     /** Returns the broker names of each hint that the workers get from broker-0, now and later. */
     private static List<List<String>> subscribeWorkers(
             LocalityProbe probe, int workerCount, int slotCount, String preferredBroker) {
+        return subscribeWorkers(probe, workerCount, slotCount, preferredBroker, /* isResumed= */ false);
+    }
+
+    private static List<List<String>> subscribeWorkers(
+            LocalityProbe probe, int workerCount, int slotCount, String preferredBroker, boolean isResumed) {
         SimulatedBroker broker = probe.cluster.getBroker("broker-0");
         List<List<String>> hints = new ArrayList<>();
         for (int sessionId = 1; sessionId <= workerCount; sessionId++) {
@@ -118,7 +136,8 @@ class RouteHintScenarioTest {
             ClientFrame.Builder frame = ClientFrame.newBuilder();
             frame.getSubscriptionBuilder()
                     .setSessionId(sessionId)
-                    .setWorkerId("worker")
+                    .setResumed(isResumed)
+.setWorkerId("worker")
                     .addQueues("unused.*")
                     .getRoutingBuilder()
                     .setSlotCount(slotCount)

@@ -48,6 +48,10 @@ final class ClientStreams {
         streams.remove(stream);
     }
 
+    int size() {
+        return streams.size();
+    }
+
     boolean isEmpty() {
         return streams.isEmpty();
     }

@@ -261,6 +261,10 @@ public final class Gateway implements Role {
         context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
     }
 
+    int countStreams() {
+        return streams.size();
+    }
+
     void removeStream(ClientStream stream) {
         streams.remove(stream);
     }

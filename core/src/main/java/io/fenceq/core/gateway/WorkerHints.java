@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway;
 
+import com.google.common.primitives.Ints;
 import io.fenceq.core.gateway.dispatch.StreamSession;
 import io.fenceq.protocol.v1.BrokerIdentity;
 import io.fenceq.protocol.v1.ShardOwners;
@@ -21,11 +22,19 @@ final class WorkerHints {
     private static final int MIN_SLOTS_PER_STREAM = 4;
     private static final int MAX_STREAMS = 32;
 
+    /** A larger worker has enough tasks that a forwarding hop costs more than needless streams. */
+    private static final int MAX_SLOTS_OF_SMALL_WORKER = 64;
+
     /** So many workers cover all brokers with one stream each. Further streams would only add heartbeats. */
-    private static final int MIN_SESSIONS_OF_LARGE_POOL = 64;
+    private static final int MIN_SESSIONS_OF_LARGE_POOL = 32;
 
     /** In checks of 100 ms. With the SDKs' own delay, a returning broker gets its workers back at about the pace of its shards. */
-    private static final int MAX_RETURN_DELAY_CHECKS = 30;
+    private static final int MIN_RETURN_PERIOD_CHECKS = 30;
+
+    /** A gateway with more streams returns them over a longer period, because the returning broker is cold. */
+    private static final int STREAMS_PER_RETURN_CHECK = 50;
+
+    private static final int MAX_RETURN_PERIOD_CHECKS = 100;
 
     private final StreamSession session;
     private final WorkerRouting routing;
@@ -37,6 +46,9 @@ final class WorkerHints {
     private @Nullable WorkerHint sentHint;
     private int checksUntilReturn;
 
+    /** A broker's returning workers arrive gradually, and until then their pool may look smaller here than it is. */
+    private int checksUntilPoolIsComplete;
+
     WorkerHints(StreamSession session, Subscription subscription, Gateway gateway) {
         this.session = session;
         this.gateway = gateway;
@@ -44,6 +56,8 @@ final class WorkerHints {
         selectors = List.copyOf(subscription.getQueuesList());
         advertisedOwners = gateway.advertisedOwners;
         gateway.routedStreamsBySelectors.add(selectors);
+        if (subscription.getResumed() && routing.getPreferredBroker().equals(gateway.context.nodeName))
+            checksUntilPoolIsComplete = MAX_RETURN_PERIOD_CHECKS;
     }
 
     void close() {
@@ -53,6 +67,7 @@ final class WorkerHints {
     @SuppressWarnings("ReferenceEquality") // Both inputs are replaced when they change, and this runs often.
     void sendHintIfChanged() {
         if (checksUntilReturn > 0 && --checksUntilReturn == 0) sendHint(WorkerHint.getDefaultInstance());
+        if (checksUntilPoolIsComplete > 0 && --checksUntilPoolIsComplete == 0) checkedOwners = null;
         ShardOwners owners = advertisedOwners.getShardOwners();
         Set<Long> poolOwners = session.pool.subscriptions.getOwnerIncarnations();
         if (owners == checkedOwners && poolOwners == checkedPoolOwners) return;
@@ -67,8 +82,17 @@ final class WorkerHints {
         WorkerHint hint = WorkerHint.newBuilder()
                 .addAllBrokers(selectBrokers(owners, candidates))
                 .build();
+        if (checksUntilPoolIsComplete > 0 && hint.getBrokersCount() > 1 && mayBelongToLargePool()) return;
         if (sentHint == null || hint.getBrokersCount() > 0) sendHint(hint);
-        else if (checksUntilReturn == 0) checksUntilReturn = 1 + Math.floorMod(session.id, MAX_RETURN_DELAY_CHECKS);
+        else if (checksUntilReturn == 0) checksUntilReturn = 1 + Math.floorMod(session.id, countReturnPeriodChecks());
+    }
+
+    private boolean mayBelongToLargePool() {
+        return routing.getSlotCount() <= MAX_SLOTS_OF_SMALL_WORKER;
+    }
+
+    private int countReturnPeriodChecks() {
+        return Ints.constrainToRange(gateway.countStreams() / STREAMS_PER_RETURN_CHECK, MIN_RETURN_PERIOD_CHECKS, MAX_RETURN_PERIOD_CHECKS);
     }
 
     private void sendHint(WorkerHint hint) {

@@ -18,10 +18,14 @@ public final class KnownMembership {
     private final List<Runnable> listeners = new ArrayList<>();
     private ClusterSnapshot snapshot;
 
+    /** Every stream asks for it ten times a second. */
+    private boolean isDrainedAsSlow;
+
     public KnownMembership(Context context, long incarnation, ClusterSnapshot snapshot) {
         this.context = context;
         this.incarnation = incarnation;
         this.snapshot = snapshot;
+        isDrainedAsSlow = snapshot.placement().isDrainedAsSlow(incarnation);
     }
 
     /** Runs {@code listener} after each change of the view. */
@@ -32,6 +36,7 @@ public final class KnownMembership {
     public void setSnapshot(ClusterSnapshot newSnapshot) {
         boolean isNewView = newSnapshot.view().version() != snapshot.view().version();
         snapshot = newSnapshot;
+        isDrainedAsSlow = snapshot.placement().isDrainedAsSlow(incarnation);
         context.layout = requireNonNullElse(snapshot.view().layout(), context.layout);
         if (isNewView) listeners.forEach(Runnable::run);
     }
@@ -55,7 +60,7 @@ public final class KnownMembership {
 
     /** Returns whether this broker has no shards because it is slow. */
     public boolean isDrainedAsSlow() {
-        return snapshot.placement().isDrainedAsSlow(incarnation);
+        return isDrainedAsSlow;
     }
 
     public @Nullable Member getOwner(int shard) {

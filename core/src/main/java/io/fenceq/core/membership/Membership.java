@@ -37,6 +37,9 @@ public final class Membership {
         /** Returns whether the thread of an owner has stopped making progress. */
         boolean isAnyStalled();
 
+        /** Returns whether an owner has shards that it has not opened yet. */
+        boolean isAnyLoading();
+
         /** Returns the share of a core that the busiest owner has recently used. */
         double getUtilization();
 
@@ -149,6 +152,10 @@ public final class Membership {
                         && !placement.isExcluded(peer.getIncarnation())
                         && !owners.hasLinkFrom(peer.getIncarnation())
                         && !peer.state().getUnreachableIncarnationsList().contains(self.incarnation()));
+    }
+
+    boolean isLoadingShards() {
+        return owners.isAnyLoading();
     }
 
     boolean hasReachedAllStoreGroups() {

@@ -23,6 +23,9 @@ final class Participation {
     /** Longer than at a stop, because the new broker's compiler has to keep up with its load. */
     private static final long JOIN_STEP_INTERVAL_NANOS = 300 * MILLISECOND;
 
+    /** A step waits this long for the shards of the previous one, so a cold or saturated broker joins more slowly. */
+    private static final long MAX_JOIN_STEP_INTERVAL_NANOS = 2_000 * MILLISECOND;
+
     private static final long STOP_STEP_INTERVAL_NANOS = 100 * MILLISECOND;
 
     /** About this share of all shards moves at once, so a broker of a large cluster needs only one step. */
@@ -42,6 +45,7 @@ final class Participation {
     private Phase phase = Phase.UNREGISTERED;
     private long standbyDeadlineNanos;
     private long storeGroupDeadlineNanos;
+    private long joinStepDeadlineNanos;
     private long requestCountAtLastStep;
     private int withheldStepCount = Placement.STEP_COUNT;
 
@@ -103,8 +107,12 @@ final class Participation {
                         || (context.getNanos() < storeGroupDeadlineNanos && !membership.hasReachedAllStoreGroups()));
     }
 
+    private boolean isAwaitingShards() {
+        return phase == Phase.JOINING && context.getNanos() < joinStepDeadlineNanos && membership.isLoadingShards();
+    }
+
     private void takeStep() {
-        if (isAwaitingConnections()) {
+        if (isAwaitingConnections() || isAwaitingShards()) {
             stepTimer.scheduleWithin(PEER_CHECK_INTERVAL_NANOS);
             return;
         }
@@ -118,6 +126,7 @@ final class Participation {
         } else {
             withheldStepCount = Math.max(0, withheldStepCount - stepCount);
             phase = withheldStepCount == 0 ? Phase.ACTIVE : Phase.JOINING;
+            joinStepDeadlineNanos = context.getNanos() + MAX_JOIN_STEP_INTERVAL_NANOS;
             if (withheldStepCount > 0) stepTimer.scheduleWithin(JOIN_STEP_INTERVAL_NANOS);
         }
         membership.publishWithheldSteps(withheldStepCount);

@@ -56,7 +56,7 @@ public final class Owner {
     private static final long NOTICE_DELAY_NANOS = 10 * MILLISECOND;
 
     /** The pause after a search, so that workers that come and go take only a small share of this thread. */
-    private static final long NOTICE_PAUSE_NANOS_PER_LEASE = 1_000;
+    private static final long NOTICE_PAUSE_NANOS_PER_LEASE = 5_000;
     // A notice goes to every subscribed gateway, so with many of them a longer pause lets more notices share those
     // frames.
     private static final long NOTICE_PAUSE_NANOS_PER_GATEWAY = 2 * MILLISECOND;

@@ -1,11 +1,13 @@
 package io.fenceq.core.membership;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.environment.ManualClock;
 import io.fenceq.core.metrics.CoreMetrics;
+import io.fenceq.core.proto.PlacementState;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
 import io.fenceq.store.memory.InMemoryCluster;
@@ -19,18 +21,56 @@ class MembershipTest {
     private final InMemoryCluster cluster = new InMemoryCluster(8);
     private final ArrayDeque<Runnable> storeCallbacks = new ArrayDeque<>();
     private final ManualClock clock = new ManualClock();
-
-    @Test
-    void adoptsOnlyTheLastOfTheViewsThatArriveBeforeAFlush() {
-        Store store = cluster.connect(storeCallbacks::add);
-        var context = new Context(
+        private final Store store = cluster.connect(storeCallbacks::add);
+private final Context context = new Context(
                 "self",
                 store.getLayout(),
                 BrokerOptions.getDefaults(),
                 clock,
                 new SplittableRandom(1),
                 new CoreMetrics());
-        var membership = new Membership(
+    private boolean isLoading;
+
+    @Test
+    void adoptsOnlyTheLastOfTheViewsThatArriveBeforeAFlush() {
+        Membership membership = createMembership();
+        // The broker registers, and then ends its standby.
+        for (int count = 0; count < 5; count++) runIteration();
+        List<Integer> adoptedMemberCounts = new ArrayList<>();
+        membership.addListener(previousView ->
+                adoptedMemberCounts.add(membership.getView().members().size()));
+
+        for (int index = 0; index < 5; index++) {
+            cluster.connect(storeCallbacks::add)
+                    .sendHeartbeat(new Member("broker-" + index, index, "", "", false), view -> {});
+        }
+        runIteration();
+
+        assertEquals(List.of(6), adoptedMemberCounts);
+    }
+
+    @Test
+    void takesItsNextShardsOnceThePreviousOnesAreOpenOrAfterATimeout() {
+        PlacementState busyState = PlacementState.newBuilder()
+                .setOwnerThreadCount(1)
+                .addThreadLoads(10_000)
+                .build();
+        cluster.connect(storeCallbacks::add)
+                .sendHeartbeat(Peer.encode(new Member("busy", 1, "", "", false), false, busyState), view -> {});
+        Membership membership = createMembership();
+        isLoading = true;
+
+        runMillis(2_000);
+        assertEquals(Placement.STEP_COUNT - 1, membership.getState().getWithheldStepCount());
+        runMillis(500);
+        assertEquals(Placement.STEP_COUNT - 2, membership.getState().getWithheldStepCount());
+        isLoading = false;
+        runMillis(14 * 300);
+        assertTrue(membership.isActive());
+    }
+
+    private Membership createMembership() {
+        return new Membership(
                 context,
                 store,
                 new Member("self", 100, "", "", false),
@@ -52,26 +92,25 @@ class MembershipTest {
                     }
 
                     @Override
+                    public boolean isAnyLoading() {
+                        return isLoading;
+                    }
+
+                    @Override
                     public boolean isAnyStalled() {
                         return false;
                     }
                 });
-        // The broker registers, and then ends its standby.
-        for (int count = 0; count < 5; count++) runIteration(context);
-        List<Integer> adoptedMemberCounts = new ArrayList<>();
-        membership.addListener(previousView ->
-                adoptedMemberCounts.add(membership.getView().members().size()));
-
-        for (int index = 0; index < 5; index++) {
-            cluster.connect(storeCallbacks::add)
-                    .sendHeartbeat(new Member("broker-" + index, index, "", "", false), view -> {});
-        }
-        runIteration(context);
-
-        assertEquals(List.of(6), adoptedMemberCounts);
     }
 
-    private void runIteration(Context context) {
+    private void runMillis(int durationMillis) {
+        for (int count = 0; count < durationMillis; count++) {
+            clock.advanceNanos(1_000_000);
+            runIteration();
+        }
+    }
+
+    private void runIteration() {
         while (!storeCallbacks.isEmpty()) storeCallbacks.remove().run();
         clock.advanceNanos(1);
         context.timers.runDueTimers();

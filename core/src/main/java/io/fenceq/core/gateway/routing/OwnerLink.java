@@ -20,7 +20,9 @@ import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of its link to one owner. It closes if the owner is silent while something awaits its answer. */
@@ -202,8 +204,12 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     void checkDeadlines() {
         if (frameCheckCount >= 0) frameCheckCount++;
         long expiryNanos = router.context.getNanos() - getAnswerExtensionNanos();
-        List<Router.Subrequest> expiredSubrequests =
-                findSubrequests(request -> request.getDeadlineNanos() <= expiryNanos);
+        // One pass finds both kinds, because an overloaded link has thousands of requests.
+        Map<Boolean, List<Router.Subrequest>> subrequestsByExpiry =
+                findSubrequests(request -> request.getDeadlineNanos() <= expiryNanos || request.isAbandonedEnqueue())
+                        .stream()
+                        .collect(Collectors.partitioningBy(request -> request.getDeadlineNanos() <= expiryNanos));
+        List<Router.Subrequest> expiredSubrequests = requireNonNull(subrequestsByExpiry.get(true));
         for (Router.Subrequest subrequest : expiredSubrequests) subrequestsById.remove(subrequest.request.getId());
         for (Router.Subrequest subrequest : expiredSubrequests) {
             subrequest.call.isInDoubt = true;
@@ -214,7 +220,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
             close(false);
             return;
         }
-        for (Router.Subrequest subrequest : findSubrequests(Router.SentRequest::isAbandonedEnqueue)) {
+        for (Router.Subrequest subrequest : requireNonNull(subrequestsByExpiry.get(false))) {
             append().addAbandonedEnqueueIds(AdmissionControl.getEnqueueId(subrequest.request));
         }
         if (isIdle

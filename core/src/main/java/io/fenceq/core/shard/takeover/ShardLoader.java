@@ -40,6 +40,8 @@ public final class ShardLoader {
     /** If false, the index of resident partitions is rebuilt from all partitions. */
     private boolean hasValidIndex;
 
+    private long indexedPartitionCount;
+
     private boolean hasDataLossMarker;
     private boolean hasFormatRow;
     private int pendingLoadCount = 2;
@@ -67,13 +69,13 @@ public final class ShardLoader {
                 .scanTable(RowKeys.SPLIT, shard.splits::loadRow, this::finishLoad);
     }
 
-    /** A shard with few partitions needs one page. Another is scanned only as far as its index. */
+    /** A shard with up to a page of partitions is scanned whole, which costs less than their reads. Another is scanned only as far as its index. */
     private void scanPage(byte[] fromKey) {
         byte[] toKey = RowKeys.forTable(RowKeys.PARTITION + 1);
         shard.reader.scanRows(fromKey, toKey, shard.context.options.maxPageRows(), page -> {
             for (ReadResult.Row row : page.rows()) {
                 loadRow(row);
-                if (hasValidIndex && page.hasMore()) {
+                if (hasValidIndex && page.hasMore() && !hasFewPartitions(page)) {
                     loadIndexPage(RowKeys.forResidentPartition(0));
                     return;
                 }
@@ -81,13 +83,19 @@ public final class ShardLoader {
             byte[] nextKey = RowKeys.getNextPageKey(page);
             if (nextKey != null) {
                 // A partition that is added to the index can be evicted only after its commit.
-                if (nextKey[0] == RowKeys.PARTITION) shard.tenure.afterCommit(() -> scanPage(nextKey));
+                if (nextKey[0] == RowKeys.PARTITION && !hasValidIndex) shard.tenure.afterCommit(() -> scanPage(nextKey));
                 else scanPage(nextKey);
             } else {
                 if (!hasValidIndex) shard.partitions.resident.finishRebuild();
                 finishLoad();
             }
         });
+    }
+
+    /** The totals may lack the resident partitions, so the index must end in the page that has the totals. */
+    private boolean hasFewPartitions(ReadResult.Rows page) {
+        return indexedPartitionCount <= shard.context.options.maxPageRows()
+                && page.rows().get(page.rows().size() - 1).key()[0] == RowKeys.PARTITION;
     }
 
     /** Loads the partitions of one page of the resident index, and continues with the next page. */
@@ -182,6 +190,7 @@ public final class ShardLoader {
         PartitionTotals totals = RowValues.parseValue(PartitionTotals.parser(), row.value());
         if (row.key().length == RowKeys.forPartitionTotals().length) {
             hasValidIndex = true;
+            indexedPartitionCount = totals.getPartitionCount();
             shard.partitions.resident.loadTotals(totals);
         } else if (hasValidIndex) {
             countedTotalsByQueueId.put(parseQueueId(row), totals);

@@ -85,7 +85,8 @@ public final class Broker implements AutoCloseable {
         var queueingMeter = new StoreQueueingMeter();
         var first = new OwnerLoop<BrokerCore>("fenceq-core", config.batchInterval(), queueingMeter, onFatalError);
         List<OwnerLoop<OwnerRole>> further = IntStream.range(1, config.ownerThreadCount())
-                .mapToObj(index -> new OwnerLoop<OwnerRole>("fenceq-owner", config.batchInterval(), queueingMeter, onFatalError))
+                .mapToObj(index ->
+                        new OwnerLoop<OwnerRole>("fenceq-owner", config.batchInterval(), queueingMeter, onFatalError))
                 .toList();
         try {
             return new Broker(config, security, first, further, storeConnector, onFatalError);

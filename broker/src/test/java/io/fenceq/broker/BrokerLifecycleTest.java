@@ -278,7 +278,8 @@ class BrokerLifecycleTest {
     @Test
     void reportsExceptionFromCoreAndRunsNothingAfterIt() throws Exception {
         CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-        var coreLoop = new RoleLoop<BrokerCore>(EventLoops.createEventLoop("fenceq-core"), new StoreQueueingMeter(), fatalError::complete);
+        var coreLoop = new RoleLoop<BrokerCore>(
+                EventLoops.createEventLoop("fenceq-core"), new StoreQueueingMeter(), fatalError::complete);
         IllegalStateException violation = new IllegalStateException("violated invariant");
         AtomicBoolean hasContinued = new AtomicBoolean();
         coreLoop.execute(() -> {

@@ -65,7 +65,8 @@ class RouteHintScenarioTest {
         probe.scheduler.runFor(9_000 * MILLI);
         assertEquals(List.of(), hints);
         probe.scheduler.runFor(1_000 * MILLI);
-        assertEquals(List.of(settings.brokerCount), hints.stream().map(List::size).toList());
+        assertEquals(
+                List.of(settings.brokerCount), hints.stream().map(List::size).toList());
     }
 
     @Test
@@ -137,7 +138,7 @@ class RouteHintScenarioTest {
             frame.getSubscriptionBuilder()
                     .setSessionId(sessionId)
                     .setResumed(isResumed)
-.setWorkerId("worker")
+                    .setWorkerId("worker")
                     .addQueues("unused.*")
                     .getRoutingBuilder()
                     .setSlotCount(slotCount)

@@ -19,9 +19,14 @@ public final class OwnerLoop<R extends Role> {
 
     private CompletableFuture<Store> pendingStore = new CompletableFuture<>();
 
-    public OwnerLoop(String threadName, Duration batchInterval, StoreQueueingMeter queueingMeter, Consumer<Throwable> onFatalError) {
+    public OwnerLoop(
+            String threadName,
+            Duration batchInterval,
+            StoreQueueingMeter queueingMeter,
+            Consumer<Throwable> onFatalError) {
         this.queueingMeter = queueingMeter;
-        roleLoop = new RoleLoop<>(EventLoops.createEventLoop(threadName, batchInterval.toNanos()), queueingMeter, onFatalError);
+        roleLoop = new RoleLoop<>(
+                EventLoops.createEventLoop(threadName, batchInterval.toNanos()), queueingMeter, onFatalError);
     }
 
     public CompletableFuture<Store> connectToStore(Function<EventLoop, CompletableFuture<Store>> storeConnector) {

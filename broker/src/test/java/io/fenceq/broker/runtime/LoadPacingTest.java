@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LoadPacingTest {
     @ParameterizedTest
     @CsvSource({"0.5, 1.5, 0", "0.5, 4, 2", "0.5, 100, 4", "0.05, 100, 0"})
-    void followsTheQueueingOfWritesOnlyIfTheThreadIsBusy(double utilization, double queueingMillis, double expectedMillis) {
+    void followsTheQueueingOfWritesOnlyIfTheThreadIsBusy(
+            double utilization, double queueingMillis, double expectedMillis) {
         var pacing = new LoadPacing(() -> (long) (utilization * PERIOD_NANOS), () -> (long) (1e6 * queueingMillis));
 
         assertEquals((long) (1e6 * expectedMillis), pacing.updateInterval(PERIOD_NANOS, 0));

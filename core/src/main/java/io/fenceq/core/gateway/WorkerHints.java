@@ -92,7 +92,8 @@ final class WorkerHints {
     }
 
     private int countReturnPeriodChecks() {
-        return Ints.constrainToRange(gateway.countStreams() / STREAMS_PER_RETURN_CHECK, MIN_RETURN_PERIOD_CHECKS, MAX_RETURN_PERIOD_CHECKS);
+        return Ints.constrainToRange(
+                gateway.countStreams() / STREAMS_PER_RETURN_CHECK, MIN_RETURN_PERIOD_CHECKS, MAX_RETURN_PERIOD_CHECKS);
     }
 
     private void sendHint(WorkerHint hint) {

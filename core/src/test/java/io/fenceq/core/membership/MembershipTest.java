@@ -21,14 +21,9 @@ class MembershipTest {
     private final InMemoryCluster cluster = new InMemoryCluster(8);
     private final ArrayDeque<Runnable> storeCallbacks = new ArrayDeque<>();
     private final ManualClock clock = new ManualClock();
-        private final Store store = cluster.connect(storeCallbacks::add);
-private final Context context = new Context(
-                "self",
-                store.getLayout(),
-                BrokerOptions.getDefaults(),
-                clock,
-                new SplittableRandom(1),
-                new CoreMetrics());
+    private final Store store = cluster.connect(storeCallbacks::add);
+    private final Context context = new Context(
+            "self", store.getLayout(), BrokerOptions.getDefaults(), clock, new SplittableRandom(1), new CoreMetrics());
     private boolean isLoading;
 
     @Test

@@ -22,7 +22,7 @@ public record HealthReport(
         boolean isDrained,
         boolean isSaturated,
         double usedCores,
-double loopUtilization,
+        double loopUtilization,
         String zone,
         Map<Signal, Double> valuesBySignal) {
     public ByteBuf encode(ByteBuf output) {

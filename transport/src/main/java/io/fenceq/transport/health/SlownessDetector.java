@@ -139,7 +139,14 @@ public final class SlownessDetector {
 
     public HealthReport createReport() {
         return new HealthReport(
-                tickCount, isSlow, policy.isDrained(), isSaturated, reportedCores, reportedLoopUtilization, zone, reportedValues);
+                tickCount,
+                isSlow,
+                policy.isDrained(),
+                isSaturated,
+                reportedCores,
+                reportedLoopUtilization,
+                zone,
+                reportedValues);
     }
 
     public void recordCpuWait(long nanos) {
@@ -296,8 +303,8 @@ public final class SlownessDetector {
         boolean mayBeOverloaded = excess != null && excess.signal() == Signal.CPU_STARVATION && !policy.isDrained();
         double addedUtilization = mayBeOverloaded ? reportedLoopUtilization / (double) peerCount : 0;
         long saturatedCount = streamWorkingReports()
-                .filter(report ->
-                        report.isSaturated() || report.loopUtilization() + addedUtilization > SATURATED_LOOP_UTILIZATION)
+                .filter(report -> report.isSaturated()
+                        || report.loopUtilization() + addedUtilization > SATURATED_LOOP_UTILIZATION)
                 .count();
         return saturatedCount > 0 && 2 * saturatedCount >= peerCount;
     }

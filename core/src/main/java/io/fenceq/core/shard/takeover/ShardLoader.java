@@ -83,7 +83,8 @@ public final class ShardLoader {
             byte[] nextKey = RowKeys.getNextPageKey(page);
             if (nextKey != null) {
                 // A partition that is added to the index can be evicted only after its commit.
-                if (nextKey[0] == RowKeys.PARTITION && !hasValidIndex) shard.tenure.afterCommit(() -> scanPage(nextKey));
+                if (nextKey[0] == RowKeys.PARTITION && !hasValidIndex)
+                    shard.tenure.afterCommit(() -> scanPage(nextKey));
                 else scanPage(nextKey);
             } else {
                 if (!hasValidIndex) shard.partitions.resident.finishRebuild();

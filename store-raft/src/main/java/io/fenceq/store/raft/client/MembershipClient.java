@@ -62,7 +62,8 @@ final class MembershipClient {
         lastHeartbeatNanos = System.nanoTime();
         pauseForecast.recordHeartbeat(
                 NANOSECONDS.toMillis(lastHeartbeatNanos),
-                Heartbeat.INTERVAL_MILLIS * MembershipView.getHeartbeatFactor(view.members().size()));
+                Heartbeat.INTERVAL_MILLIS
+                        * MembershipView.getHeartbeatFactor(view.members().size()));
         transmitHeartbeat(member);
     }
 
@@ -116,7 +117,7 @@ final class MembershipClient {
                 memberByName.size(),
                 isViewOutdated,
                 memberByName.containsKey(member.name()),
-pauseForecast.getExtraTimeoutMillis());
+                pauseForecast.getExtraTimeoutMillis());
         broadcaster.accept(heartbeat.encode(Messages.startFrame(Messages.HEARTBEAT, lastRequestId)));
     }
 

@@ -33,7 +33,7 @@ public record Heartbeat(
                 .writeInt(viewMemberCount)
                 .writeBoolean(isViewOutdated)
                 .writeBoolean(isInView)
-.writeInt(extraTimeoutMillis);
+                .writeInt(extraTimeoutMillis);
     }
 
     public static Heartbeat decode(ByteBuf input) {
@@ -44,6 +44,6 @@ public record Heartbeat(
                 input.readInt(),
                 input.readBoolean(),
                 input.readBoolean(),
-input.readInt());
+                input.readInt());
     }
 }

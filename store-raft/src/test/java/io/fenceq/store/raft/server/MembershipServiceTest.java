@@ -421,7 +421,7 @@ class MembershipServiceTest {
                         broker.viewMemberCount,
                         false,
                         broker.isInView,
-0),
+                        0),
                 nowMillis);
     }
 

@@ -86,7 +86,8 @@ class PausingBrokerTest {
                 advanceTime(random.nextInt(intervalMillis / 2, 2 * intervalMillis), /* isPaused= */ false);
                 int promotedMebibytes = random.nextInt(maxPromotedMebibytes / 2, maxPromotedMebibytes);
                 boolean isFull = oldMebibytes + promotedMebibytes > OLD_GENERATION_MEBIBYTES;
-                int pauseMillis = isFull ? random.nextInt(400, 1_000) : random.nextInt(maxYoungMillis / 2, maxYoungMillis);
+                int pauseMillis =
+                        isFull ? random.nextInt(400, 1_000) : random.nextInt(maxYoungMillis / 2, maxYoungMillis);
                 advanceTime(pauseMillis + random.nextInt(maxLagMillis + 1), /* isPaused= */ true);
                 oldMebibytes = isFull ? LIVE_MEBIBYTES : oldMebibytes + promotedMebibytes;
             }

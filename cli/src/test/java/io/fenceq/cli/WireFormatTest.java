@@ -109,7 +109,7 @@ class WireFormatTest {
 
     private void describeHealthReport() {
         for (Signal signal : Signal.values()) {
-            var report = new HealthReport(1, true, false, true, 3.0, "zone", Map.of(signal, 2.0));
+            var report = new HealthReport(1, true, false, true, 3.0, 0.5, "zone", Map.of(signal, 2.0));
             lines.add("HealthReport." + signal + " " + ByteBufUtil.hexDump(report.encode(Unpooled.buffer())));
         }
     }

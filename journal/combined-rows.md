@@ -1,4 +1,4 @@
-# One row for a task that is leased at once
+# One row for a young task
 
 ## Problem
 
@@ -25,3 +25,34 @@ was 230,000 tasks/s at 43 µs per task. With both it was 280,000 at 31 µs. **Th
 - The first limit was one page of 1,024 combined tasks per shard. With 24 shards, that is 100 ms of 250,000 tasks/s, so a saturated cluster wrote ordinary rows
   just when it needed the cheap ones. It is now eight pages.
 - `LoadModel` charged nothing for the new table, which doubled its capacity and made the tests of admission control meaningless until it was corrected.
+
+## Tasks that wait
+
+The first version covered only a task that was leased in the commit of its enqueue, as the only task of its key. A successor wrote about 14 mutations and split its predecessor too,
+and a ready task that missed its commit wrote 12. Both become common exactly when a cluster is busy, so a task cost more the nearer the cluster came to its limit.
+
+| Option | Verdict |
+|---|---|
+| A second, small row for each change of state | Not built. It saves the body's second copy, but takes six mutations instead of five, and a takeover must merge two rows. |
+| Split all tasks of an ordering key together | Not built. A busy key that is never idle would keep ordinary rows for good after one stall. |
+| A marker row for a key that has both its own row and combined tasks | Not built. It would save a takeover one round trip, which reads the keys' rows, but adds a kind of row. |
+| **Write the combined row again at each change up to the first lease. A key has a row only while it has a task that is not combined.** | Chosen. A successor writes five or six mutations. |
+
+One rule replaced the special case for listings: `Operation.requireScan` splits the tasks of the range that it scans, and an index splits a task that leaves its window.
+A task waits in this form only if its partition has leases, and for at most a second, so the fill of a backlog writes no body twice. Its memory comes from the row cache's budget.
+
+12 cores of an idle machine, the commit before and the change alone, one run each, in steps of 14 to 36 s of which half were measured:
+
+| Load | Before | After |
+|---|---|---|
+| `peer` at 240,000 tasks/s | 142,000 completed, at 78 µs | **240,000, at 28 µs, with a p99 of 24 ms** |
+| `peer` at 320,000 | 139,000 at 77 µs | 130,000 at 86 µs |
+| `peer-wide` at 440,000 | 353,000 at 30 µs | 389,000 at 27 µs |
+| `one-partition` at 70,000 | Held, at 47 µs | Held, at 49 µs |
+| `one-partition` at 120,000 | 76,000 | 60,000 |
+
+So the change raises the rate that `peer` holds, and does nothing for a lasting overload of few keys. There, each key's backlog is older than a second, and gets the ordinary rows after all.
+**Wrong guess:** that one partition would gain. Its limit is the one owner thread, which was 87% busy at 65,000 tasks/s before the change.
+
+The simulation's checker derives the implied rows by itself. Three planted defects failed it: an index that does not split (13 of 150 seeds), a scan that does not split (1 of 150), and a key that
+loses its row too early (22 of the first 30).

@@ -110,7 +110,8 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Audit](audit.md) | The manual's promises, checked by a model that wrote none of the code |
 | [Promises, checked from outside](promises.md) | Further such checks, under faults and load |
 | [Baseline](baseline.md) | The first measurements |
-| [Figures of 0.3.0](release-figures.md) | Latency and throughput on one machine |
+| [Figures of 0.5.0](release-figures.md) | Every goal, met or missed, and the single runs |
+| [Figures of 0.3.0](figures-of-0.3.md) | Latency and throughput on one machine |
 | [Figures of 0.4.0 and 0.4.1](figures-of-0.4.md) | Failover, overload, backlogs, retention, interfaces and the soak test |
 | [Packages and artifacts](packages.md) | Package boundaries, and what a node loads |
 | [The duration and reliability of CI](ci.md) | Testing modules independently, and the causes of flaky tests |

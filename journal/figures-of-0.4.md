@@ -3,6 +3,50 @@
 These runs stood in the manual until 0.5.0, which changed the path of a task, admission and the store. They are of 0.4.0 or of the builds that led to it, unless
 a section says otherwise, and "the release" in them is 0.4.0. Each section links to the page that has its method.
 
+## Three zones
+
+The manual has [the method](../docs/performance.md#three-zones). Each row is one run.
+
+Three network namespaces each have a store node and a broker, and a fourth has the clients. All are equally far apart.
+
+```sh
+sudo bin/zone-benchmark 40 workloads/peer.json --rate 1000 --warmup-seconds 8 --seconds 10
+sudo bin/zone-benchmark 40 workloads/reference.json --rate 1000 --warmup-seconds 12 --seconds 10 \
+  --set queues.count=2000 --set workers.count=300 --set requiresStoreTimeouts=false
+sudo SERVER_CPUS=0-11 GENERATOR_CPUS=12-31 bin/zone-benchmark 1 workloads/peer.json --warmup-seconds 18 --seconds 12
+```
+
+| 40 ms apart, 1,000 tasks/s, no steal | p50 (round trips) | p99 (round trips) | Goals |
+|---|---|---|---|
+| `peer` | **2.05** | **2.35** | 2.2 and 3 |
+| `reference` | **2.06** | **2.74** | 2.3 and 3.3 |
+
+Those two rows are of a development build of 0.4.0, on another VM.
+
+| `peer`, 1 ms apart, 30,000 tasks/s | p50 (ms) | p99 (ms) | p99.9 (ms) | Steal (cores) |
+|---|---|---|---|---|
+| **fenceq**; 231 µs of CPU per task | **5.6** | **9.3** | 12.8 | 0.1 |
+| Kafka 4.4, fsync | 15.3 | 29.9 | 41.6 | Under 0.2 |
+
+`reference` **misses** its goal of a p99 of 10 ms at this distance: development builds had 15 to 31 ms in their median second, and 87 ms over one run.
+Three hosts run [three Raft groups](../docs/placement.md), which saves round trips and costs CPU.
+
+## One ordering group
+
+One run of `shared-group` on loopback, with 12 s measured, had a dispatch p50 of 2.6 ms, a p99 of 7.1 ms and a p99.9 of 11.8 ms, at 294 µs of server CPU per task.
+
+## PostgreSQL and Kafka
+
+One run each of `peer` on another VM, with 12 s measured, the servers on 12 cores and under 0.2 cores of steal.
+Neither peer deduplicates by task key here, and Kafka has no lease per task. The peers' drivers are not in this repository.
+
+| At 30,000 tasks/s | p50 / p99, one machine (ms) | p50 / p99, zones 1 ms apart (ms) | Server CPU per task, one machine (µs) | Highest rate, steps of 4 s |
+|---|---|---|---|---|
+| PostgreSQL 18.6, `SKIP LOCKED`, quorum commit | 4.8 / 7.8 | 16.7 / 62.3 | 140 | At least 60,000 |
+| Kafka 4.4, fsync | 10.0 / 22.9 | 20.3 / 38.0 | 102 | At least 300,000 |
+
+Across zones, 0.4.0 has less than half the latency of either.
+
 ## Failover
 
 The manual has [the method](../docs/failover.md#measurements).
@@ -68,6 +112,8 @@ Each column is one run on JDK 25, with 3 brokers, 3 replicas and the generator o
 The takeover is the time from `SIGKILL` of an owner until every queue accepts a task; during the drain, it is the longest pause in a
 queue's hand-outs.
 
+A drained task took about 35 µs of CPU on each replica, and as much again on the leader for reads.
+
 During the fill, the three replicas wrote 676 MB/s to their one disk, and flushes fell behind. The table was measured before replicas [paced their commits](bugs/overload/write-stall-during-fill.md).
 
 ## Slow machines
@@ -89,6 +135,13 @@ The healthy p99 of a second was 16 to 25 ms. No enqueue failed. The goal is a p9
 The manual has [the method](../docs/retention.md#measurements).
 
 Each figure is of one run on JDK 25, on a 32-vCPU AMD EPYC VM. The archive of 0.5.0 takes [less CPU and fewer writes](archive-cost.md).
+
+### Size of a retained task
+
+| Disk per replica, for a task that completed at its first attempt | Bytes |
+|---|---|
+| Without an ordering key, with a worker ID of 11 characters | 75 |
+| With an ordering key, and so a history entry, with a task key of 36 characters | 144 to 150 |
 
 ### Latency without the page cache
 

@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.proto.GatewayFrame;
+import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import io.fenceq.store.ReadOperation;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +39,32 @@ class EmptyPollScenarioTest {
                     consumer, Scenario.createCompletion(response.getLeaseTasks().getTasks(0)));
             scenario.scheduler.runFor(11 * SECOND); // The pool closes, and the route stays cached.
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsTheTaskOfAPartitionThatASplitHasAdded(boolean hasPool) {
+        deleteQueue();
+        createQueueAt(consumer);
+        cacheRouteAtAllGateways(consumer);
+        if (!hasPool) scenario.scheduler.runFor(11 * SECOND);
+        Request.Builder split = Request.newBuilder();
+        split.getUpdateGroupBuilder().setGroup(QUEUE).setPartitionCount(SHARD_COUNT);
+        scenario.callSuccessfully(split);
+        int operatorPartition = IntStream.range(1, SHARD_COUNT)
+                .filter(index -> isOwner(operator, nextShard - 1 + index))
+                .findFirst()
+                .orElseThrow();
+        String orderingKey = IntStream.range(0, 1_000)
+                .mapToObj(index -> "account" + index)
+                .filter(key -> Partitioning.getPartition(key, SHARD_COUNT) == operatorPartition)
+                .findFirst()
+                .orElseThrow();
+        scenario.enqueueTask(orderingKey, "task");
+
+        Response response = scenario.call(consumer, Scenario.createPoll());
+
+        assertEquals(1, response.getLeaseTasks().getTasksCount(), response::toString);
     }
 
     @Test
@@ -139,16 +167,20 @@ class EmptyPollScenarioTest {
 
     /** Groups take consecutive shards, so other queues fill those before the next one of {@code owner}. */
     private void createQueueAt(SimulatedBroker owner) {
-        while (!scenario.store
-                .getState()
-                .getLease(nextShard++ % SHARD_COUNT)
-                .ownerName()
-                .equals(owner.getNode().getName())) {
+        while (!isOwner(owner, nextShard++)) {
             Request.Builder request = Request.newBuilder();
             request.getCreateQueueBuilder().setQueue("other-" + nextShard).setOrderingGroup("other-" + nextShard);
             assertTrue(scenario.call(operator, request).hasCreateQueue());
         }
         scenario.createQueue(operator, 1);
+    }
+
+    private boolean isOwner(SimulatedBroker broker, int shard) {
+        return scenario.store
+                .getState()
+                .getLease(shard % SHARD_COUNT)
+                .ownerName()
+                .equals(broker.getNode().getName());
     }
 
     private void deleteQueue() {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The evidence that a poll needs to return nothing: each shard of its queues was open at an owner that has announced its ready
- * tasks, and the routes that led to those shards were not those of deleted queues. A stopping worker needs the same answers to know that no lease notice follows.
+ * tasks, and the routes that led to those shards were not outdated by a deletion or a split. A stopping worker needs the same answers to know that no lease notice follows.
  */
 final class PollProbes {
     private static final long MAX_RETRY_DELAY_NANOS = 500 * MILLISECOND;
@@ -189,10 +189,11 @@ final class PollProbes {
                 probedRoutes,
                 (route, onRoute) -> pools.directory.refreshRoute(call, route.name(), onRoute),
                 currentRoutes -> {
-                    if (PoolSubscriptions.getQueueIds(currentRoutes)
-                            .equals(PoolSubscriptions.getQueueIds(probedRoutes))) {
+                    Map<Long, Integer> currentCounts = PoolSubscriptions.getPartitionCounts(currentRoutes);
+                    Map<Long, Integer> probedCounts = PoolSubscriptions.getPartitionCounts(probedRoutes);
+                    if (currentCounts.equals(probedCounts)) {
                         pool.subscriptions.confirmRoutes(currentRoutes, subscriptionVersion);
-                    } else if (expectedQueueId != 0) {
+                    } else if (expectedQueueId != 0 && !currentCounts.keySet().equals(probedCounts.keySet())) {
                         refusal = Problems.create(
                                 ErrorCode.QUEUE_NOT_FOUND, "queueId=" + expectedQueueId + " has been deleted");
                     } else if (!isClosed) {

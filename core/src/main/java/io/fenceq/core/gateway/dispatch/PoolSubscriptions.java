@@ -18,6 +18,7 @@ import io.fenceq.core.proto.PoolSubscription;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +67,8 @@ public final class PoolSubscriptions {
     /** Increases whenever a deletion has been reported, or its report may have been missed. */
     private int version;
 
-    /** The queues that the catalog had after their owners had this version's subscriptions. */
-    private Set<Long> confirmedQueueIds = Set.of();
+    /** The partition counts, by queue ID, that the catalog had after the queues' owners had this version's subscriptions. */
+    private Map<Long, Integer> confirmedPartitionCounts = Map.of();
 
     PoolSubscriptions(WorkerPools pools, WorkerPool pool) {
         this.pools = pools;
@@ -145,23 +146,23 @@ public final class PoolSubscriptions {
         return version;
     }
 
-    /** Returns whether {@code queues} exist, unless the report of a deletion is on its way. */
+    /** Returns whether {@code queues} are current, unless the report of a deletion or a split is on its way. */
     boolean areConfirmed(List<QueueRoute> queues) {
-        return confirmedQueueIds.equals(getQueueIds(queues));
+        return confirmedPartitionCounts.equals(getPartitionCounts(queues));
     }
 
     /** After a report, the catalog keeps the queue until its deletion has finished, so nothing is confirmed for a while. */
     void confirmRoutes(List<QueueRoute> queues, int probedVersion) {
-        if (probedVersion == version && routes != null) confirmedQueueIds = getQueueIds(queues);
+        if (probedVersion == version && routes != null) confirmedPartitionCounts = getPartitionCounts(queues);
     }
 
-    static Set<Long> getQueueIds(List<QueueRoute> queues) {
-        return queues.stream().map(QueueRoute::queueId).collect(Collectors.toSet());
+    static Map<Long, Integer> getPartitionCounts(List<QueueRoute> queues) {
+        return queues.stream().collect(Collectors.toMap(QueueRoute::queueId, QueueRoute::partitionCount, Math::min));
     }
 
     private void advanceVersion() {
         version++;
-        confirmedQueueIds = Set.of();
+        confirmedPartitionCounts = Map.of();
     }
 
     private void scheduleLookUp() {

@@ -6,13 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
-import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.format.RowValues;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.monitoring.HotPartition;
-import io.fenceq.core.proto.GroupRecord;
-import io.fenceq.core.proto.KeyRecord;
-import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
@@ -241,7 +236,7 @@ class SplitTest {
     @Test
     void assumesThatAGroupOfAnEarlierReleaseHasOpenWindows() {
         broker.createQueue("charges", "");
-        broker.restartWithWrites(broker.convertSnapshot(SplitTest::convertToEarlierRelease));
+        broker.restartWithWrites(broker.convertSnapshot(EarlierRelease::convertValue));
         broker.assertFails(ErrorCode.QUEUE_CONFLICT, createSplit(PARTITION_COUNT));
         broker.call(createSplit(PARTITION_COUNT).replace("}", " narrow_deduplication: true}"));
     }
@@ -438,7 +433,7 @@ class SplitTest {
         broker.createQueue("charges", "");
         setPaused(findKey(5), true);
         setPaused(findKey(3), true);
-        List<WriteOperation> snapshot = broker.convertSnapshot(SplitTest::convertToEarlierRelease);
+        List<WriteOperation> snapshot = broker.convertSnapshot(EarlierRelease::convertValue);
         broker.restartWithWrites(snapshot);
         setPaused(findKey(5), false);
         broker.call(createSplit(PARTITION_COUNT).replace("}", " narrow_deduplication: true}"));
@@ -465,26 +460,6 @@ class SplitTest {
         broker.restoreShards(snapshot, shard -> shard == 0);
         enqueueBatch(findKey(3), "moved", "third");
         assertEquals(List.of("third"), broker.drainTasks());
-    }
-
-    /** Returns the value that release 0.4.1 has in the row, or null if it lacks the row. */
-    private static byte[] convertToEarlierRelease(byte[] key, byte[] value) {
-        if (key[0] == RowKeys.PAUSED_KEY) return null;
-        if (key[0] == RowKeys.KEY)
-            return RowValues.parseValue(KeyRecord.parser(), value).toBuilder()
-                    .clearPausedGroupId()
-                    .build()
-                    .toByteArray();
-        if (key[0] == RowKeys.GROUP_NAME)
-            return RowValues.parseValue(GroupRecord.parser(), value).toBuilder()
-                    .clearHasFilteredKeys()
-                    .build()
-                    .toByteArray();
-        if (key[0] != RowKeys.QUEUE_NAME
-                && (key[0] != RowKeys.PARTITION || key[key.length - 1] != RowKeys.DESCRIPTOR_SUFFIX)) return value;
-        var queue = RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder();
-        queue.getGroupBuilder().clearHasFilteredKeys();
-        return queue.build().toByteArray();
     }
 
     /** Passed requests make the ancestor publish a summary, and the later partitions load it. */

@@ -193,7 +193,7 @@ public final class KeyRow extends DigestRow {
 
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
-        boolean needsRow = needsIndex() || (hasCurrentTask() && combinedTaskCount <= successorCount);
+        boolean needsRow = isPaused || needsIndex() || (hasCurrentTask() && combinedTaskCount <= successorCount);
         if (needsRow) putRecord(mutations);
         else if (isStored) mutations.delete(encodeKey());
         isStored = needsRow;

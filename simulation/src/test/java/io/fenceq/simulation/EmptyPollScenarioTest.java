@@ -1,8 +1,10 @@
 package io.fenceq.simulation;
 
 import static io.fenceq.simulation.Scenario.QUEUE;
+import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.proto.GatewayFrame;
@@ -48,23 +50,46 @@ class EmptyPollScenarioTest {
         createQueueAt(consumer);
         cacheRouteAtAllGateways(consumer);
         if (!hasPool) scenario.scheduler.runFor(11 * SECOND);
-        Request.Builder split = Request.newBuilder();
-        split.getUpdateGroupBuilder().setGroup(QUEUE).setPartitionCount(SHARD_COUNT);
-        scenario.callSuccessfully(split);
-        int operatorPartition = IntStream.range(1, SHARD_COUNT)
-                .filter(index -> isOwner(operator, nextShard - 1 + index))
-                .findFirst()
-                .orElseThrow();
-        String orderingKey = IntStream.range(0, 1_000)
-                .mapToObj(index -> "account" + index)
-                .filter(key -> Partitioning.getPartition(key, SHARD_COUNT) == operatorPartition)
-                .findFirst()
-                .orElseThrow();
-        scenario.enqueueTask(orderingKey, "task");
+        splitGroup();
+        scenario.enqueueTask(findKeyOfOperator(), "task");
 
         Response response = scenario.call(consumer, Scenario.createPoll());
 
         assertEquals(1, response.getLeaseTasks().getTasksCount(), response::toString);
+    }
+
+    @Test
+    void findsTheTaskOfANewPartitionBeforeItsAncestorHasTheNewDescriptor() {
+        deleteQueue();
+        createQueueAt(consumer);
+        Request.Builder creation = Request.newBuilder();
+        creation.getCreateQueueBuilder().setQueue("refunds").setOrderingGroup(QUEUE);
+        scenario.callSuccessfully(creation);
+        splitGroup();
+        String key = findKeyOfOperator();
+        // These make the new partition load its ancestor's filters, so it can accept a task alone.
+        for (int index = 0; index < 40; index++) {
+            Request.Builder enqueue = Scenario.createEnqueue(key, "refund-" + index);
+            enqueue.getEnqueueTaskBuilder().setQueue("refunds").clearOrderingKey();
+            scenario.callSuccessfully(enqueue);
+            scenario.scheduler.runFor(300 * MILLI);
+        }
+        cacheRouteAtAllGateways(consumer);
+        scenario.scheduler.runFor(SECOND);
+        cacheRouteAtAllGateways(consumer);
+
+        var network = scenario.cluster.getNetwork();
+        network.block(operator.getNode().getName(), consumer.getNode().getName());
+        Request.Builder read = Request.newBuilder();
+        read.getGetQueueBuilder().setQueue(QUEUE).setOmitPartitions(true);
+        var adoption = scenario.submit(operator, read);
+        scenario.scheduler.runFor(50 * MILLI);
+        scenario.enqueueTask(key, "task");
+        assertFalse(adoption.isDone());
+        var poll = scenario.submit(consumer, Scenario.createPoll());
+        scenario.scheduler.runFor(50 * MILLI);
+        network.unblock(operator.getNode().getName(), consumer.getNode().getName());
+        assertEquals(1, scenario.await(poll).getLeaseTasks().getTasksCount());
     }
 
     @Test
@@ -173,6 +198,25 @@ class EmptyPollScenarioTest {
             assertTrue(scenario.call(operator, request).hasCreateQueue());
         }
         scenario.createQueue(operator, 1);
+    }
+
+    private void splitGroup() {
+        Request.Builder split = Request.newBuilder();
+        split.getUpdateGroupBuilder().setGroup(QUEUE).setPartitionCount(SHARD_COUNT);
+        scenario.callSuccessfully(split);
+    }
+
+    /** Returns an ordering key of a partition that {@link #splitGroup} adds at {@link #operator}. */
+    private String findKeyOfOperator() {
+        int operatorPartition = IntStream.range(1, SHARD_COUNT)
+                .filter(index -> isOwner(operator, nextShard - 1 + index))
+                .findFirst()
+                .orElseThrow();
+        return IntStream.range(0, 1_000)
+                .mapToObj(index -> "account" + index)
+                .filter(key -> Partitioning.getPartition(key, SHARD_COUNT) == operatorPartition)
+                .findFirst()
+                .orElseThrow();
     }
 
     private boolean isOwner(SimulatedBroker broker, int shard) {

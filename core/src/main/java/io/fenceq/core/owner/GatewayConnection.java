@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.core.proto.CreditOffer;
 import io.fenceq.core.proto.GatewayFrame;
@@ -15,6 +16,8 @@ import io.fenceq.core.proto.Probe;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.Recall;
 import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.split.Split;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.Response;
@@ -148,6 +151,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
                     || (probe.getAwaitsPoolShards() && !owner.catalogWatches.isComplete(subscriber))
                     || probe.getSessionIdsList().stream().anyMatch(owner::maySendNotice))
                 answer.addIncompleteProbeIds(probe.getProbeId());
+            for (int index = 0; index < probe.getShardsCount(); index++) addSplitCounts(probe.getShards(index), answer);
         }
         for (long poolId : frame.getClosedPoolIdsList()) {
             unsubscribe(requireNonNull(subscribersByPoolId.remove(poolId)));
@@ -159,6 +163,16 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
         }
         for (long enqueueId : frame.getAbandonedEnqueueIdsList()) owner.admissionControl.abandonEnqueue(enqueueId);
         if (frame.getPing()) append();
+    }
+
+    private void addSplitCounts(int shardId, OwnerFrame.Builder answer) {
+        Shard shard = owner.findOpenShard(shardId);
+        if (shard == null) return;
+        for (Split split : shard.splits.listSplits()) {
+            long groupId = split.group.getGroupId();
+            int otherSplitCount = answer.getSplitCountsByGroupIdOrDefault(groupId, 0);
+            answer.putSplitCountsByGroupId(groupId, Math.max(otherSplitCount, GroupSplits.countSplits(split.group)));
+        }
     }
 
     @Override

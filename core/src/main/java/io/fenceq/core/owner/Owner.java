@@ -2,7 +2,6 @@ package io.fenceq.core.owner;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -148,9 +147,7 @@ public final class Owner {
 
     /** Covers the enqueues since the last call. */
     public @Nullable HotPartition takeHotPartition(double threadUtilization) {
-        return sampler.takeHotPartition(
-                threadUtilization,
-                id -> isShardOpen(id) ? requireNonNull(shardsById.get(id)).getShard() : null);
+        return sampler.takeHotPartition(threadUtilization, this::findOpenShard);
     }
 
     public long getCallCount() {
@@ -234,8 +231,13 @@ public final class Owner {
     }
 
     boolean isShardOpen(int id) {
+        return findOpenShard(id) != null;
+    }
+
+    @Nullable
+    Shard findOpenShard(int id) {
         AssignedShard shard = shardsById.get(id);
-        return shard != null && shard.isOpen();
+        return shard != null && shard.isOpen() ? shard.getShard() : null;
     }
 
     void addConnection(GatewayConnection connection) {

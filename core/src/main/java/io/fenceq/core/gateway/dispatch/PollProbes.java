@@ -58,6 +58,9 @@ final class PollProbes {
     /** The owners at which the present probes found tasks. Each is probed until it has none. */
     private final Set<Long> ownerIdsWithTasks = new HashSet<>();
 
+    /** A probed shard knows a split that a route lacks. Its queue can adopt that split before the pool gets a report. */
+    private boolean isSplitMissing;
+
     private boolean hasMissedShard;
     private boolean isLookingUp;
     private boolean areRoutesCurrent;
@@ -153,6 +156,12 @@ final class PollProbes {
         }
     }
 
+    void recordSplitCounts(Map<Long, Integer> splitCountsByGroupId) {
+        isSplitMissing |= routes != null
+                && routes.stream()
+                        .anyMatch(route -> route.countSplits() < splitCountsByGroupId.getOrDefault(route.groupId(), 0));
+    }
+
     void onAnswered(boolean isComplete) {
         hasMissedShard |= !isComplete;
         needsRepeat |= overdueSessionId == 0 && !isRepeat && pool.hasAnnouncedTasks();
@@ -179,7 +188,7 @@ final class PollProbes {
         if (probedRoutes == null
                 || refusal != null
                 || areRoutesCurrent
-                || pool.subscriptions.areConfirmed(probedRoutes)) return true;
+                || (!isSplitMissing && pool.subscriptions.areConfirmed(probedRoutes))) return true;
         isLookingUp = true;
         var call = new Call(pools.context, Principal.ANONYMOUS, failure -> {
             refusal = failure.getProblem().getRetryable() ? createUnavailable() : failure.getProblem();

@@ -198,6 +198,7 @@ public final class WorkerPools implements Router.Listener {
             PollProbes probes =
                     requireNonNull(DispatchRequests.of(link).pollsByProbeId.remove(probeId));
             if (frame.getProbeIdsWithTasksList().contains(probeId)) probes.recordOwnerWithTasks(link.ownerId);
+            if (frame.getSplitCountsByGroupIdCount() > 0) probes.recordSplitCounts(frame.getSplitCountsByGroupIdMap());
             probes.onAnswered(!frame.getIncompleteProbeIdsList().contains(probeId));
         }
     }

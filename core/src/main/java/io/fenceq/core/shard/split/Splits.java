@@ -45,7 +45,7 @@ public final class Splits {
     }
 
     public List<Split> listSplits() {
-        return List.copyOf(splitsByGroupId.values());
+        return splitsByGroupId.isEmpty() ? List.of() : List.copyOf(splitsByGroupId.values());
     }
 
     /** Returns null unless the shard knows that its partition of the group is an ancestor. */

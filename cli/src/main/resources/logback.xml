@@ -1,6 +1,7 @@
 <configuration>
   <appender name="STDERR" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
+    <filter class="io.fenceq.cli.node.StepDownLogFilter"/>
     <encoder><pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %msg%n</pattern></encoder>
   </appender>
   <logger name="io.fenceq" level="${FENCEQ_LOG_LEVEL:-INFO}"/>

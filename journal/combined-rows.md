@@ -41,6 +41,9 @@ and a ready task that missed its commit wrote 12. Both become common exactly whe
 One rule replaced the special case for listings: `Operation.requireScan` splits the tasks of the range that it scans, and an index splits a task that leaves its window.
 A task waits in this form only if its partition has leases, and for at most a second, so the fill of a backlog writes no body twice. Its memory comes from the row cache's budget.
 
+**Wrong guess:** that a body of 1,024 bytes was small enough to write twice. A tester's script pauses the store for 18 s under 1,400 tasks/s of 1,000 bytes, on a link of 24 Mbit/s to the store.
+With that limit, enqueues reached their timeout of 30 s in all 8 runs (6 to 8,035 of them), and the script failed in 4. With 512 bytes, none did in 3 runs. Before the change, 5 did in one of 4 runs. The machine was busy in all of them.
+
 12 cores of an idle machine, the commit before and the change alone, one run each, in steps of 14 to 36 s of which half were measured:
 
 | Load | Before | After |

@@ -103,6 +103,14 @@ class CombinedTaskTest {
         assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
     }
 
+    /** Its lease would write the body again, which nearly doubles the bytes of a cluster that is catching up. */
+    @Test
+    void storesAWaitingTaskOfAKilobyteAsOrdinaryRows() {
+        broker.call("enqueue_task {queue: 'q' task_key: 'payout' ordering_key: 'other' payload: '" + "x".repeat(1_000)
+                + "'}");
+        assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+    }
+
     /** An index keeps four entries in memory, so the later successors and ready tasks need their index rows. */
     @ParameterizedTest
     @CsvSource({"3, false", "3, true", "9, false", "9, true"})

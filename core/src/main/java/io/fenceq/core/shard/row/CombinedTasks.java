@@ -37,7 +37,7 @@ public final class CombinedTasks {
     public static final long MAX_WAIT_MILLIS = 1_000;
 
     /** The lease of a task that has waited writes its body again, which must cost less than the rows that it saves. */
-    private static final int MAX_UNLEASED_BODY_BYTES = 1_024;
+    private static final int MAX_UNLEASED_BODY_BYTES = 512;
 
     /** Bounds a takeover's delay. A saturated shard has leased several pages of tasks, and then needs the cheap rows most. */
     private static final int MAX_PAGE_COUNT = 8;

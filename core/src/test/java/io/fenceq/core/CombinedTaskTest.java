@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,7 +33,9 @@ class CombinedTaskTest {
     private static final Set<Byte> TASK_TABLES =
             Set.of(RowKeys.COMBINED_TASK, RowKeys.BODY, LEASED_INDEX, RowKeys.KEY, RowKeys.TASK);
 
-    private final SingleBroker broker = SingleBroker.createWithCache();
+    /** Has no row cache, so a row that is neither pinned nor stored is missing at once. */
+    private SingleBroker broker = new SingleBroker();
+
     private LeasedTask charge;
 
     @BeforeEach
@@ -79,66 +82,85 @@ class CombinedTaskTest {
     }
 
     @Test
-    void needsNoOtherRowForSuccessorsAndReadyTasks() {
+    void staysCombinedBesideTheOrdinaryRowsOfASuccessor() {
         broker.enqueueTasks("q", "account", "refund");
-        broker.enqueueTasks("q", "other", "payout");
-        assertEquals(Collections.nCopies(3, RowKeys.COMBINED_TASK), listStoredTables());
 
-        broker.leaseTask("payout");
+        assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
         broker.completeTask(charge);
-        assertEquals(List.of(RowKeys.TASK, RowKeys.COMBINED_TASK, RowKeys.COMBINED_TASK), listStoredTables());
+        assertEquals(List.of("refund"), broker.drainTasks());
     }
 
-    @Test
-    void splitsASuccessorThatHasWaitedForASecond() {
-        broker.enqueueTasks("q", "account", "refund");
-        broker.advanceMillis(CombinedTasks.MAX_WAIT_MILLIS + 10);
-        assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
-    }
-
-    @Test
-    void storesTheTasksOfAQueueWithoutLeasesAsOrdinaryRows() {
-        broker.createQueue("backlog", "");
-        broker.enqueueTasks("backlog", "account", "payout");
-        assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
-    }
-
-    /** Its lease would write the body again, which nearly doubles the bytes of a cluster that is catching up. */
-    @Test
-    void storesAWaitingTaskOfAKilobyteAsOrdinaryRows() {
-        broker.call("enqueue_task {queue: 'q' task_key: 'payout' ordering_key: 'other' payload: '" + "x".repeat(1_000)
-                + "'}");
-        assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
-    }
-
-    /** An index keeps four entries in memory, so the later successors and ready tasks need their index rows. */
-    @ParameterizedTest
-    @CsvSource({"3, false", "3, true", "9, false", "9, true"})
-    void deliversWaitingTasksInOrder(int taskCount, boolean isRestarted) {
-        List<String> successors = new ArrayList<>();
-        List<String> readyTasks = new ArrayList<>();
-        for (int index = 0; index < taskCount; index++) {
-            successors.add("refund-" + index);
-            broker.enqueueTasks("q", "account", "refund-" + index);
-            readyTasks.add("payout-" + index);
-            broker.enqueueTasks("q", "other-" + index, "payout-" + index);
+    /** A task that awaits its lease is combined only if the row cache has memory for it. */
+    @Nested
+    class WithRowCache {
+        @BeforeEach
+        void replaceBroker() throws TextFormat.ParseException {
+            broker = SingleBroker.createWithCache();
+            enqueueForIdleWorker();
         }
-        assertTrue(Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK) >= 7);
-        if (isRestarted) broker.restart();
 
-        assertEquals(readyTasks, broker.drainTasks());
-        broker.call("repair_task {queue: 'q' task_key: 'charge' action: CANCEL successors: RELEASE_SUCCESSORS"
-                + " expected_attempt: 1 allow_leased: true}");
-        assertEquals(successors, broker.drainTasks());
-    }
+        @Test
+        void needsNoOtherRowForSuccessorsAndReadyTasks() {
+            broker.enqueueTasks("q", "account", "refund");
+            broker.enqueueTasks("q", "other", "payout");
+            assertEquals(Collections.nCopies(3, RowKeys.COMBINED_TASK), listStoredTables());
 
-    @Test
-    void listsWaitingAndReadyTasks() {
-        broker.enqueueTasks("q", "account", "refund");
-        broker.enqueueTasks("q", "other", "payout");
-        assertEquals(List.of("refund"), listTaskKeys(TaskState.WAITING));
-        assertEquals(List.of("payout"), listTaskKeys(TaskState.READY));
-        assertEquals(1, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+            broker.leaseTask("payout");
+            broker.completeTask(charge);
+            assertEquals(List.of(RowKeys.TASK, RowKeys.COMBINED_TASK, RowKeys.COMBINED_TASK), listStoredTables());
+        }
+
+        @Test
+        void splitsASuccessorThatHasWaitedForASecond() {
+            broker.enqueueTasks("q", "account", "refund");
+            broker.advanceMillis(CombinedTasks.MAX_WAIT_MILLIS + 10);
+            assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+        }
+
+        @Test
+        void storesTheTasksOfAQueueWithoutLeasesAsOrdinaryRows() {
+            broker.createQueue("backlog", "");
+            broker.enqueueTasks("backlog", "account", "payout");
+            assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+        }
+
+        /** Its lease would write the body again, which nearly doubles the bytes of a cluster that is catching up. */
+        @Test
+        void storesAWaitingTaskOfAKilobyteAsOrdinaryRows() {
+            broker.call("enqueue_task {queue: 'q' task_key: 'payout' ordering_key: 'other' payload: '" + "x".repeat(1_000)
+                    + "'}");
+            assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+        }
+
+        /** An index keeps four entries in memory, so the later successors and ready tasks need their index rows. */
+        @ParameterizedTest
+        @CsvSource({"3, false", "3, true", "9, false", "9, true"})
+        void deliversWaitingTasksInOrder(int taskCount, boolean isRestarted) {
+            List<String> successors = new ArrayList<>();
+            List<String> readyTasks = new ArrayList<>();
+            for (int index = 0; index < taskCount; index++) {
+                successors.add("refund-" + index);
+                broker.enqueueTasks("q", "account", "refund-" + index);
+                readyTasks.add("payout-" + index);
+                broker.enqueueTasks("q", "other-" + index, "payout-" + index);
+            }
+            assertTrue(Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK) >= 7);
+            if (isRestarted) broker.restart();
+
+            assertEquals(readyTasks, broker.drainTasks());
+            broker.call("repair_task {queue: 'q' task_key: 'charge' action: CANCEL successors: RELEASE_SUCCESSORS"
+                    + " expected_attempt: 1 allow_leased: true}");
+            assertEquals(successors, broker.drainTasks());
+        }
+
+        @Test
+        void listsWaitingAndReadyTasks() {
+            broker.enqueueTasks("q", "account", "refund");
+            broker.enqueueTasks("q", "other", "payout");
+            assertEquals(List.of("refund"), listTaskKeys(TaskState.WAITING));
+            assertEquals(List.of("payout"), listTaskKeys(TaskState.READY));
+            assertEquals(1, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+        }
     }
 
     @Test

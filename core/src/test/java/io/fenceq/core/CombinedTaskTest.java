@@ -127,8 +127,8 @@ class CombinedTaskTest {
         /** Its lease would write the body again, which nearly doubles the bytes of a cluster that is catching up. */
         @Test
         void storesAWaitingTaskOfAKilobyteAsOrdinaryRows() {
-            broker.call("enqueue_task {queue: 'q' task_key: 'payout' ordering_key: 'other' payload: '" + "x".repeat(1_000)
-                    + "'}");
+            broker.call("enqueue_task {queue: 'q' task_key: 'payout' ordering_key: 'other' payload: '"
+                    + "x".repeat(1_000) + "'}");
             assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
         }
 
@@ -151,6 +151,29 @@ class CombinedTaskTest {
             broker.call("repair_task {queue: 'q' task_key: 'charge' action: CANCEL successors: RELEASE_SUCCESSORS"
                     + " expected_attempt: 1 allow_leased: true}");
             assertEquals(successors, broker.drainTasks());
+        }
+
+        @Test
+        void continuesATakeoverAfterEachOfItsCommits() {
+            broker.enqueueTasks("q", "account", "refund", "fee");
+            broker.enqueueTasks("q", "other", "debit", "credit", "payout");
+            assertEquals(Collections.nCopies(6, RowKeys.COMBINED_TASK), listStoredTables());
+            int firstWriteCount = broker.takeSnapshot().size();
+            // Like the later restarts, this resets the view version, with which the leases are acquired.
+            broker.restartWithWrites(broker.takeSnapshot());
+            broker.advanceMillis(10);
+            List<WriteOperation> writes = broker.takeSnapshot();
+
+            Set<Integer> combinedCounts = new TreeSet<>();
+            for (int writeCount = firstWriteCount; writeCount <= writes.size(); writeCount++) {
+                combinedCounts.add(
+                        Collections.frequency(listStoredTables(writes.subList(0, writeCount)), RowKeys.COMBINED_TASK));
+                broker.restartWithWrites(writes.subList(0, writeCount));
+                assertEquals(List.of("debit", "credit", "payout"), broker.drainTasks());
+                broker.advanceMillis(31_000);
+                assertEquals(List.of("charge", "refund", "fee"), broker.drainTasks());
+            }
+            assertTrue(combinedCounts.size() > 2, combinedCounts::toString);
         }
 
         @Test
@@ -214,10 +237,14 @@ class CombinedTaskTest {
                 .toList();
     }
 
-    /** Returns the table of each stored row of a task or ordering key, in the order of signed bytes. */
     private List<Byte> listStoredTables() {
+        return listStoredTables(broker.takeSnapshot());
+    }
+
+    /** Returns the table of each stored row of a task or ordering key, in the order of signed bytes. */
+    private static List<Byte> listStoredTables(List<WriteOperation> writes) {
         Set<byte[]> keys = new TreeSet<>(Arrays::compare);
-        for (WriteOperation operation : broker.takeSnapshot()) {
+        for (WriteOperation operation : writes) {
             if (!(operation instanceof WriteOperation.Commit commit)) continue;
             commit.mutations().forEach(new Mutations.Visitor() {
                 @Override

@@ -12,16 +12,21 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskCounts;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import io.fenceq.store.ReadOperation;
+import io.fenceq.store.WriteOperation;
+import java.util.ArrayList;
+import io.fenceq.protocol.v1.LeasedTask;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The metrics and rankings of a queue whose partitions are evicted. Each owner keeps 5 partitions in memory. */
 class EvictedBacklogScenarioTest {
     private static final int TASK_COUNT = 40;
     private static final long AGE_MILLIS = 60_000;
 
-    private final Scenario scenario = new Scenario(2, 8, 1, /* limitFactor= */ 0.01);
+    private Scenario scenario = new Scenario(2, 8, 1, /* limitFactor= */ 0.01);
     private int otherQueueCount;
 
     @Test
@@ -109,6 +114,36 @@ class EvictedBacklogScenarioTest {
         results.forEach(Runnable::run);
         scenario.scheduler.runFor(5 * SECOND);
         assertBacklog(TaskCounts.newBuilder().setReady(TASK_COUNT));
+    }
+
+    /** The previous owner has stored the ready task as a combined row, which has no index row until the shard opens. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsTheAgeOfATaskThatATakeoverHasSplit(boolean isSurveyedDuringTakeover) {
+        scenario = new Scenario(2, 1, 1, Scenario.createOptions(/* cacheBytes= */ 100 << 20).scaleLimits(0.01));
+        evictPartitions();
+        scenario.enqueueTask("account", "charge");
+        LeasedTask charge = scenario.leaseTask();
+        scenario.enqueueToQueue(Scenario.QUEUE, 3);
+        scenario.callSuccessfully(Scenario.createCompletion(charge));
+
+        SimulatedBroker nextOwner = scenario.getOtherBroker();
+        List<Runnable> commits = new ArrayList<>();
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) ->
+                operations.stream().anyMatch(WriteOperation.Commit.class::isInstance) && commits.add(delivery));
+        scenario.getOwner().getNode().kill();
+        scenario.runUntil(() -> scenario.getOwner().equals(nextOwner));
+        scenario.scheduler.runFor(SECOND / 2);
+        if (isSurveyedDuringTakeover) {
+ var unusedBacklog = surveyOwner();
+}
+        var unusedWrites = scenario.holdWrites(0);
+        commits.forEach(Runnable::run);
+
+        scenario.scheduler.runFor(80 * SECOND);
+        QueueBacklog queue = findQueue(getClusterBacklog());
+        assertEquals(3, queue.getCounts().getReady());
+        assertTrue(queue.getOldestReadyMillis() >= AGE_MILLIS, queue::toString);
     }
 
     private void createEvictedBacklog() {

@@ -44,20 +44,7 @@ final class Scenario {
     static final long TIMEOUT_NANOS = 30 * SECOND;
 
     /** ID blocks of 2, no row cache, index pages of 2 rows, and placement that reacts to 20 requests/s. */
-    private static final BrokerOptions OPTIONS = new BrokerOptions(
-            /* idBlockSize= */ 2,
-            /* maxBatchBytes= */ 1 << 20,
-            /* maxRequestsInFlight= */ 2,
-            /* cacheBytes= */ 0,
-            /* maxPageRows= */ 2,
-            /* maxIndexEntries= */ 0,
-            /* maxCachedQueues= */ 100,
-            /* maxPendingEnqueues= */ 10_000,
-            /* maxPendingBytes= */ 1 << 20,
-            /* maxLeases= */ 1_000,
-            /* loadResolution= */ 20,
-            /* maxFullMeshSize= */ 16,
-            /* filterBytes= */ 1 << 20);
+    private static final BrokerOptions OPTIONS = createOptions(/* cacheBytes= */ 0);
 
     final Scheduler scheduler = new Scheduler(42, null);
     final SimulatedCluster cluster;
@@ -88,6 +75,23 @@ final class Scenario {
         runUntil(() -> cluster.isSettled()
                 && cluster.getBrokers().get(0).getCore().getStatus().members().size() == brokerCount);
         createQueue(getOwner(), shardCount);
+    }
+
+    static BrokerOptions createOptions(long cacheBytes) {
+        return new BrokerOptions(
+            /* idBlockSize= */ 2,
+            /* maxBatchBytes= */ 1 << 20,
+            /* maxRequestsInFlight= */ 2,
+            cacheBytes,
+            /* maxPageRows= */ 2,
+            /* maxIndexEntries= */ 0,
+            /* maxCachedQueues= */ 100,
+            /* maxPendingEnqueues= */ 10_000,
+            /* maxPendingBytes= */ 1 << 20,
+            /* maxLeases= */ 1_000,
+            /* loadResolution= */ 20,
+            /* maxFullMeshSize= */ 16,
+            /* filterBytes= */ 1 << 20);
     }
 
     void createQueue(SimulatedBroker broker, int partitionCount) {

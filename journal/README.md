@@ -33,7 +33,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Chunks that fit the cache](cache-sized-chunks.md) | Large batches at the owner, and what the compiler inlines |
 | [Deciding an enqueue without a read](key-filter.md) | Filters of task keys and ordering keys at the owner |
 | [Releasing a commit's results](commit-release.md) | One copy per run of responses |
-| [One row for a task that is leased at once](combined-rows.md) | Combined rows, compared with journal rows |
+| [One row for a young task](combined-rows.md) | Combined rows, compared with journal rows |
 | [Holding refused enqueues in the Java SDK](enqueue-windows.md) | A window instead of a backoff per enqueue |
 | [Spacing store requests](request-pacing.md) | When an owner sends a store request |
 | [Dispatch](dispatch.md) | Matching tasks and workers across brokers |

@@ -59,3 +59,6 @@ So the change raises the rate that `peer` holds, and does nothing for a lasting 
 
 The simulation's checker derives the implied rows by itself. Three planted defects failed it: an index that does not split (13 of 150 seeds), a scan that does not split (1 of 150), and a key that
 loses its row too early (22 of the first 30).
+
+A reviewer found two defects that the simulation did not. The new condition for a key's row dropped a pause of an earlier release, which has no index row, when the key's last task finished.
+And a survey during a takeover recorded "no ready task" for an evicted partition whose combined rows were not yet split. Both have tests now.

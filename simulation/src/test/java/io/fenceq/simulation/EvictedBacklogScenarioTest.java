@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.GetClusterRequest;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskCounts;
@@ -14,7 +15,6 @@ import io.fenceq.simulation.cluster.SimulatedBroker;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.WriteOperation;
 import java.util.ArrayList;
-import io.fenceq.protocol.v1.LeasedTask;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -120,7 +120,8 @@ class EvictedBacklogScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void reportsTheAgeOfATaskThatATakeoverHasSplit(boolean isSurveyedDuringTakeover) {
-        scenario = new Scenario(2, 1, 1, Scenario.createOptions(/* cacheBytes= */ 100 << 20).scaleLimits(0.01));
+        scenario = new Scenario(
+                2, 1, 1, Scenario.createOptions(/* cacheBytes= */ 100 << 20).scaleLimits(0.01));
         evictPartitions();
         scenario.enqueueTask("account", "charge");
         LeasedTask charge = scenario.leaseTask();
@@ -135,8 +136,8 @@ class EvictedBacklogScenarioTest {
         scenario.runUntil(() -> scenario.getOwner().equals(nextOwner));
         scenario.scheduler.runFor(SECOND / 2);
         if (isSurveyedDuringTakeover) {
- var unusedBacklog = surveyOwner();
-}
+            var unusedBacklog = surveyOwner();
+        }
         var unusedWrites = scenario.holdWrites(0);
         commits.forEach(Runnable::run);
 

@@ -79,19 +79,19 @@ final class Scenario {
 
     static BrokerOptions createOptions(long cacheBytes) {
         return new BrokerOptions(
-            /* idBlockSize= */ 2,
-            /* maxBatchBytes= */ 1 << 20,
-            /* maxRequestsInFlight= */ 2,
-            cacheBytes,
-            /* maxPageRows= */ 2,
-            /* maxIndexEntries= */ 0,
-            /* maxCachedQueues= */ 100,
-            /* maxPendingEnqueues= */ 10_000,
-            /* maxPendingBytes= */ 1 << 20,
-            /* maxLeases= */ 1_000,
-            /* loadResolution= */ 20,
-            /* maxFullMeshSize= */ 16,
-            /* filterBytes= */ 1 << 20);
+                /* idBlockSize= */ 2,
+                /* maxBatchBytes= */ 1 << 20,
+                /* maxRequestsInFlight= */ 2,
+                cacheBytes,
+                /* maxPageRows= */ 2,
+                /* maxIndexEntries= */ 0,
+                /* maxCachedQueues= */ 100,
+                /* maxPendingEnqueues= */ 10_000,
+                /* maxPendingBytes= */ 1 << 20,
+                /* maxLeases= */ 1_000,
+                /* loadResolution= */ 20,
+                /* maxFullMeshSize= */ 16,
+                /* filterBytes= */ 1 << 20);
     }
 
     void createQueue(SimulatedBroker broker, int partitionCount) {

@@ -122,7 +122,8 @@ final class EvictedBacklogReader {
                                     .map(row -> IndexEntry.parseEntry(row.value()))
                                     .mapToLong(pointer -> ReadyTasks.toReadyTimeNanos(storage, pointer))
                                     .findFirst()
-                                    .orElse(ReadyTasks.NO_READY_TASK)));
+                                    // A takeover may have yet to split the combined rows of the ready tasks.
+                                    .orElse(ReadyTasks.UNKNOWN_READY_TIME)));
         }
 
         private void finish(PartitionRecord record, long firstReadyNanos) {

@@ -39,3 +39,13 @@ without a limit. Nearly all of that was the latency of their own enqueues. The d
 
 The first guess, that the wait for admission was the whole delay, was wrong: the rest is the total window, which the batch fills.
 Bulk work has a smaller window, but a queue that catches up after a stall would then count as bulk work too, and the target of 39 ms was still missed.
+
+## Enqueues behind a backlog
+
+On an idle machine, an unpaced batch still gave the others a p99 of 69 ms, against a target of 28. The suspects were its large commits and its spill, but the total window explains it: that holds the latency at
+3 × base + 30 ms, and the others' enqueue p99 was 42 ms.
+
+The earlier attempt had made the whole queue bulk work, so no regular work was left to yield to. Now only the enqueues of a key with a page of ready tasks are, in a second flow of their queue. Their delay costs no dispatch latency, because those tasks wait anyway.
+They do not count as a bulk majority, which would raise the bulk window's target again. After 0.5 s, or near the limit on waiting enqueues, only the total window holds them, so that yielding causes no refusal.
+
+In the model, with 2,000 pending enqueues, the others' p99 over the first 4 s fell from 133 to 82 ms. By single seconds, it is 48 ms in the first, before the backlog has a page, and 24 to 31 ms after that.

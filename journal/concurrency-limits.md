@@ -49,6 +49,9 @@ Each answer says how many permits the shard may keep, and the ledger asks for a 
 | A partition with a backlog keeps granted permits too, for 10 s | A queue of low priority beside a busy worker, with commits of 400 ms, had got no lease at all while its unlimited neighbor got 24: each grant expired before its next turn. It now gets 12. |
 | A credit awaits the answer for twice the last round trip, from 250 ms to 1 s | The same queue under a shared limit, whose permits still expire after 2 s, gets 5. |
 
+Reuse did not make `chaos` pass with `maxLeased` 60 on all 20 queues. At its default rate the busiest queue is offered 430 tasks/s, which leaves each permit 140 ms per task, and a handler and a completion under faults together take longer.
+With `--seed 40 --seconds 90 --rate 1000`, the longest wait was 75, 73 and 62 s over these changes, against a limit of 32 s, but those runs had saturated CPUs.
+
 ## Workers that are rarely free
 
 A reservation lasts at most 30 s, so a queue whose owner got a credit less often lost every permit to other queues. Longer reservations would stop a small limit for that long whenever a worker leaves.

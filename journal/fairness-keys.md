@@ -49,3 +49,19 @@ The earlier attempt had made the whole queue bulk work, so no regular work was l
 They do not count as a bulk majority, which would raise the bulk window's target again. After 0.5 s, or near the limit on waiting enqueues, only the total window holds them, so that yielding causes no refusal.
 
 In the model, with 2,000 pending enqueues, the others' p99 over the first 4 s fell from 133 to 82 ms. By single seconds, it is 48 ms in the first, before the backlog has a page, and 24 to 31 ms after that.
+
+Three runs of `bench fairness --slots 240 --probe-seconds 4` on an idle 32-core machine gave the others a p99 of 21.4, 16.8 and 16.9 ms, against targets of 29.1, 28.4 and 29.5. Their enqueue p99 was 10 to 12 ms, and their p99.9 of dispatch 28 to 57 ms.
+The batch took 2.8 to 2.9 s to enqueue instead of 1.2 s. The earlier figures are from a single run on another occasion, not from alternating runs.
+
+## CPU cost of keys, limits and feeds
+
+One build ran `peak` at 40,000 tasks/s on 18 cores, alternately without and with the features, each time on a new cluster, for 24 s of warm-up and 12 s of measurement. Queues, workers and hot keys were scaled with the rate, to 133,000, 5,400 and 2,700.
+With the features, all tasks had one of 1,000 fairness keys, and the first 300 queues, 51% of the Zipf weight, had a consumed feed and a `maxLeased` of 10,000.
+
+| Server CPU per task in µs | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Without | 221.2 | 219.5 | 217.3 |
+| With | 234.8 | 237.5 | 250.8 |
+
+The medians differ by 8.2%, against a goal of 15%. The third pair differs by 15.4%; its second run had 0.73 cores of steal, and its first none. At this rate a plain task costs far more than at the highest one, where the same added cost would be a larger share.
+In a profile of a broker at 5,000 tasks/s, feeds had 77 of 1,110 samples, limits 49 and fairness keys 31. The limits no longer build a message per lease; that change was not measured alone. The gateway still parses and encodes each event again.

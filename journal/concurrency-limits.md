@@ -59,3 +59,15 @@ Now a waiter keeps its position for an hour, and after two intervals of 20 s or 
 
 The same test with polls still starved, and did so without any limit. A pool closed 10 s after its last poll, and each new one began its turns with the first queue by name.
 A pool whose last poll returned tasks now stays for 5 minutes.
+
+## The limit in `chaos`
+
+`chaos` gave each of its 20 busiest queues `maxLeased=60`, and failed on nine of nine seeds with waits of 80 to 106 s, without a violation. The first cause was the product's: a permit served
+one task per four to eleven commits. Those runs already had that fixed, and two had 16 cores each. The busiest queue gets 430 tasks/s, so 60 permits allow 140 ms per task. Its handlers take 60 ms on
+average, and under faults a commit takes about 100 ms. No scheduler can carry that queue, so its backlog grew for the whole run. Seed 105 passed without the limits.
+
+| Option | Verdict |
+|---|---|
+| Remove the limits | Done once, and reverted: nothing then tests permits under load and faults. |
+| Count no wait while all permits are in use | Not built. A client cannot see a permit whose lease is still being committed, so the check would have to exempt limited queues. |
+| **Limits in proportion to each queue's load: 300 for the busiest, 60 for the fifth, 15 for the twentieth** | Chosen. Every queue has 700 ms per task, 15 of the 20 have a lower limit than before, and the check of waits is unchanged. |

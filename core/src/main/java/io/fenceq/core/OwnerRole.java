@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One owner, with its store pipelines and its copy of the membership view. */
 public final class OwnerRole implements Role {
-    /** A thread that takes no snapshot for this long has stalled. */
+    /** A thread that neither takes a pending snapshot nor flushes for this long has stalled. */
     private static final long STALL_TIMEOUT_NANOS = 500 * MILLISECOND;
+
+    /** The snapshot of a saturated thread can wait behind seconds of requests. Beyond this, that thread counts as stalled too. */
+    private static final long MAX_SNAPSHOT_DELAY_NANOS = 10_000 * MILLISECOND;
 
     final Context context;
     final RoleExecutor executor;
@@ -37,8 +40,12 @@ public final class OwnerRole implements Role {
     private volatile OwnerStatus status;
     volatile @Nullable HotPartition hotPartition;
 
-    /** Confined to the thread of the {@link BrokerCore}. */
+    /** Set by each flush, and cleared by the thread of the {@link BrokerCore}. */
+    private volatile boolean hasFlushed;
+
+    // Confined to the thread of the BrokerCore.
     private long pendingSinceNanos;
+    private long progressNanos;
 
     OwnerRole(
             Context context,
@@ -66,6 +73,7 @@ public final class OwnerRole implements Role {
         context.timers.runDueTimers();
         owner.flush();
         pipelines.flush();
+        hasFlushed = true;
         status = owner.getStatus();
         return context.toClockNanos(context.timers.getNextDeadlineNanos());
     }
@@ -100,11 +108,17 @@ public final class OwnerRole implements Role {
     void publishSnapshot(ClusterSnapshot snapshot, long nowNanos) {
         if (pendingSnapshot.getAndSet(snapshot) != null) return;
         pendingSinceNanos = nowNanos;
+        progressNanos = nowNanos;
+        hasFlushed = false;
         executor.execute(() -> setSnapshot(requireNonNull(pendingSnapshot.getAndSet(null))));
     }
 
     /** Called on the thread of the {@link BrokerCore}. */
     boolean isStalled(long nowNanos) {
-        return pendingSnapshot.get() != null && nowNanos - pendingSinceNanos > STALL_TIMEOUT_NANOS;
+        if (hasFlushed) progressNanos = nowNanos;
+        hasFlushed = false;
+        return pendingSnapshot.get() != null
+                && (nowNanos - progressNanos > STALL_TIMEOUT_NANOS
+                        || nowNanos - pendingSinceNanos > MAX_SNAPSHOT_DELAY_NANOS);
     }
 }

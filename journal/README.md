@@ -109,6 +109,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Soak tests](soak.md) | Resource use in long runs |
 | [Audit](audit.md) | The manual's promises, checked by a model that wrote none of the code |
 | [Promises, checked from outside](promises.md) | Further such checks, under faults and load |
+| [The checks of release 0.5.0](release-checks.md) | Earlier bugs' scripts, upgrades and new seeds |
 | [Baseline](baseline.md) | The first measurements |
 | [Figures of 0.5.0](release-figures.md) | Every goal, met or missed, and the single runs |
 | [Figures of 0.3.0](figures-of-0.3.md) | Latency and throughput on one machine |

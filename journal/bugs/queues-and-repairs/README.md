@@ -6,6 +6,7 @@ Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../RE
 - [A change was taken for the repeat of another one](change-id-omits-labels.md)
 - [A copy of a change with another timeout was applied again](change-copy-with-other-timeout.md)
 - [A dry run of a purge never ended](dry-run-of-purge.md)
+- [A late copy of a creation undid a later deletion](creation-copy-undoes-deletion.md)
 - [A listing returned, and a purge cancelled, a task of another queue](listing-returns-task-of-another-queue.md)
 - [A partly applied repair reported "not applied"](partial-repair-reports-not-applied.md)
 - [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)

@@ -217,11 +217,15 @@ public final class QueueRequests {
                 return;
             }
             call.isInDoubt = true;
+            // The catalog records no outcome of a creation that meets a deletion, so it is repeated even if the queue stays.
+            boolean isDecided = !request.hasCreateQueue() || queue.get().getStatus() != QueueDescriptor.Status.DELETING;
             directory.synchronize(
                     call,
                     queue.get(),
                     response.getIsLazyCreation() ? SyncPurpose.LAZY_CREATION : SyncPurpose.COUNTS,
-                    state -> state.map(QueueRequests::describeQueue).ifPresentOrElse(onQueue, onAbsent));
+                    state -> state.filter(unused -> isDecided)
+                            .map(QueueRequests::describeQueue)
+                            .ifPresentOrElse(onQueue, onAbsent));
         });
     }
 

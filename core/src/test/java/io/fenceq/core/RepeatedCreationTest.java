@@ -16,11 +16,15 @@ class RepeatedCreationTest {
 
     @Test
     void creationThatMetARefusedDeletionDoesNotUndoALaterOne() {
-        long queueId = broker.call("create_queue {queue: 'q' ordering_group: 'g'}").getCreateQueue().getQueueId();
+        long queueId = broker.call("create_queue {queue: 'q' ordering_group: 'g'}")
+                .getCreateQueue()
+                .getQueueId();
         broker.enqueueTasks("q", "account", "charge");
         // Only the catalog sees this deletion, so the creation's gateway finishes it, and finds the task.
-        var deletion = Request.newBuilder().setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue("q"));
-        var response = broker.callOwner(ShardRequest.newBuilder().addQueueIds(queueId).setRequest(deletion));
+        var deletion = Request.newBuilder()
+                .setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue("q"));
+        var response =
+                broker.callOwner(ShardRequest.newBuilder().addQueueIds(queueId).setRequest(deletion));
         assertEquals(QueueDescriptor.Status.DELETING, response.getQueues(0).getStatus());
         broker.call(CREATION);
         broker.drainTasks();

@@ -217,7 +217,8 @@ public final class QueueRequests {
                 return;
             }
             call.isInDoubt = true;
-            // The catalog records no outcome of a creation that meets a deletion, so it is repeated even if the queue stays.
+            // The catalog records no outcome of a creation that meets a deletion, so it is repeated even if the queue
+            // stays.
             boolean isDecided = !request.hasCreateQueue() || queue.get().getStatus() != QueueDescriptor.Status.DELETING;
             directory.synchronize(
                     call,

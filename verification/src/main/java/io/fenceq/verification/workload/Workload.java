@@ -203,7 +203,8 @@ public record Workload(
 
     /** Returns the limit on leased tasks of a limited queue. */
     public int computeMaxLeased(int queueIndex) {
-        double loadShare = scheduling.isLimitScaledWithLoad() ? Math.pow(queueIndex + 1, -queues.zipfExponent()) : 1;
+        int groupIndex = queueIndex / queues.countPerGroup();
+        double loadShare = scheduling.isLimitScaledWithLoad() ? Math.pow(groupIndex + 1, -queues.zipfExponent()) : 1;
         return (int) Math.max(1, Math.round(scheduling.maxLeased() * loadShare));
     }
 

@@ -65,11 +65,12 @@ A pool whose last poll returned tasks now stays for 5 minutes.
 `chaos` gave each of its 20 busiest queues `maxLeased=60`, and failed on nine of nine seeds with waits of 80 to 106 s, without a violation. The first cause was the product's: a permit served
 one task per four to eleven commits. Those runs already had that fixed, and two had 16 cores each. Each of the three busiest queues gets 185 tasks/s, so 60 permits allow 324 ms per task.
 Handlers take 40 ms on average. In four runs on saturated CPUs, a completion took 144 to 176 ms at the median and 0.6 to 1.6 s at p99, and faults cut the throughput to under a quarter for 14 to 43 of 120 s.
-So those queues needed about all of their permits. That explains the backlog, but no measurement has excluded that the product also wastes permits under faults. Seed 105 passed without the limits.
+So those queues need most of their permits, but the limit does not explain the waits. In seed 105, they had the priorities 0, 1 and 2, and their oldest ready tasks were 103, 24 and 7 s old.
+A queue of priority 0 with half of that load waited for 70 s. A low priority together with a limit is therefore the suspect, and has not been diagnosed. Seed 105 passed without the limits.
 
 | Option | Verdict |
 |---|---|
 | Remove the limits | Done once, and reverted: nothing then tests permits under load and faults. |
 | Count no wait while all permits are in use | Not built. A client cannot see a permit whose lease is still being committed, so the check would have to exempt limited queues. |
-| 300 permits divided by the queue's rank | Replaced. It assumed 430 tasks/s for the busiest queue, but the skew applies to groups of three queues. That queue had 1,620 ms per task. |
-| **Limits in proportion to each queue's load: 100 in the busiest group, 50 in the second, 14 in the seventh** | Chosen. Every queue has about 540 ms per task, and the check of waits is unchanged. This is stricter than before for 17 queues, and less strict for the three that failed. |
+| Limits in proportion to each queue's load, with 300 (b7720ff6) or 100 (41d526a0) for the busiest | Reverted. It rested on 430 tasks/s for the busiest queue, but the skew applies to groups of three queues. It loosened exactly the queues that failed. |
+| **Keep 60 permits and the check of waits** | Chosen. A queue of the highest priority carries the same load with that limit, so the workload has not been shown to be wrong. |

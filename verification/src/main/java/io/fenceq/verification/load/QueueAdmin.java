@@ -45,7 +45,7 @@ final class QueueAdmin {
                             .setDeadLetter(context.workload().hasOperator() && Operator.isDeadLettering(index)));
             request.getSettingsBuilder().setPriority(index % scheduling.priorityCount());
             if (index < scheduling.limitedQueueCount())
-                request.getSettingsBuilder().setMaxLeased(context.workload().computeMaxLeased(index));
+                request.getSettingsBuilder().setMaxLeased(scheduling.maxLeased());
             if (queues.taskKeyRetentionMillis() > 0) {
                 request.getSettingsBuilder().setTaskKeyRetentionMillis(queues.taskKeyRetentionMillis());
             }

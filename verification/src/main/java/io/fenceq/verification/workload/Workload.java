@@ -184,14 +184,9 @@ public record Workload(
         }
     }
 
-    /** Half of the tasks have the first fairness key. Queue {@code i} has the priority {@code i % priorityCount}, and a limit on leased tasks if {@code i < limitedQueueCount}. */
-    public record Scheduling(
-            int fairnessKeyCount,
-            int priorityCount,
-            int limitedQueueCount,
-            int maxLeased,
-            boolean isLimitScaledWithLoad) {
-        static final Scheduling NONE = new Scheduling(0, 1, 0, 1_000, false);
+    /** Half of the tasks have the first fairness key. Queue {@code i} has the priority {@code i % priorityCount}, and the limit {@code maxLeased} if {@code i < limitedQueueCount}. */
+    public record Scheduling(int fairnessKeyCount, int priorityCount, int limitedQueueCount, int maxLeased) {
+        static final Scheduling NONE = new Scheduling(0, 1, 0, 1_000);
 
         public Scheduling {
             checkRange("scheduling.maxLeased", maxLeased, 1, 1_000_000);
@@ -199,13 +194,6 @@ public record Workload(
             checkRange("scheduling.priorityCount", priorityCount, 1, 101);
             checkRange("scheduling.fairnessKeyCount", fairnessKeyCount, 0, 1_000_000_000);
         }
-    }
-
-    /** Returns the limit on leased tasks of a limited queue. */
-    public int computeMaxLeased(int queueIndex) {
-        int groupIndex = queueIndex / queues.countPerGroup();
-        double loadShare = scheduling.isLimitScaledWithLoad() ? Math.pow(groupIndex + 1, -queues.zipfExponent()) : 1;
-        return (int) Math.max(1, Math.round(scheduling.maxLeased() * loadShare));
     }
 
     /** Returns this workload at another rate, with hot keys in proportion if it asks for that. */

@@ -64,24 +64,6 @@ class WorkloadTest {
     }
 
     @Test
-    void scalesLeaseLimitsWithTheArrivalsOfEachQueue() throws IOException {
-        Workload workload = WorkloadReader.parseWorkload("""
-                {"queues": {"count": 12, "countPerGroup": 3, "zipfExponent": 1},
-                 "keys": {"hotFraction": 0, "unkeyedFraction": 1},
-                 "scheduling": {"limitedQueueCount": 12, "maxLeased": 120, "isLimitScaledWithLoad": true}}
-                """, Map.of());
-        var cursor = new ArrivalSchedule(workload, 1).createCursor(0);
-        int[] taskCounts = new int[12];
-        for (int index = 0; index < 100_000; index++) {
-            var unused = cursor.moveToNextArrival();
-            taskCounts[cursor.createTask().queueIndex()]++;
-        }
-
-        for (int index = 0; index < taskCounts.length; index++)
-            assertEquals(120.0 * taskCounts[index] / taskCounts[0], workload.computeMaxLeased(index), 5);
-    }
-
-    @Test
     void scalesHotKeysWithRateOnlyOnRequest() throws IOException {
         assertEquals(
                 30_000,

@@ -43,7 +43,11 @@ A request that was never sent still fails after 5 s. A response needs no such bo
 | 1,000, with a follower | 150 and 250 ms | 326 ms | 435 ms | 12.4; 4.6 s | 0; 0 |
 | The same, with the change below | 150 and 250 ms | 308 ms | 409 ms | 7.4; 3.1 s | 0; 0 |
 
-From 5,000 tasks/s the six cores had no idle time, so the target at 10,000 is neither shown nor refuted. Two further runs at 10,000, with a follower and smaller heaps, were overloaded too.
+From 5,000 tasks/s the six cores had no idle time. Two further runs at 10,000, with a follower and smaller heaps, were overloaded too.
+
+One run at 10,000 tasks/s had 32 vCPUs, which waited for their host for 2.5 cores on average. It had no violation and no failed enqueue, a healthy p50 of 69 ms, which is the target's 2.3 round trips,
+and 116 ms during the cut. Hand-outs resumed within 2 s of the cut, but the p99 stayed at 1.5 to 3.8 s until the sixth second, and one task waited for 5,022 ms. **The script therefore failed** its limit of 5 s.
+The cause of that second delay was not examined. The return delayed tasks by up to 1.7 s.
 
 After a cut, the election often went to the wrong one of region b's two replicas. The transfer to the other came 3 s later, while the new owners were loading their shards, and stopped them again.
 A transfer within a leader zone now waits 30 s.

@@ -68,7 +68,17 @@ No run had a violation or a failed enqueue.
 So the load spreads within seconds, but **the goal of no wait over 1 s held only in the quietest run.** In that run, 12,000 enqueues visited the ancestor at the split, and afterwards 0.35% of them, of which 0.1% were repeats.
 The delay is probably that of those first enqueues, which take four requests each through code that is not compiled yet, and of two brokers that had been idle. That is not profiled. Larger pages cut the filter's load from about 22 pages to 4, but the noise hides any gain.
 
-Not measured: an idle machine, a saturated ancestor, a large retention, and a group of 0.4.1, whose enqueues always visit the ancestor.
+Later runs had CPUs of their own, and no violation or failed enqueue either:
+
+| vCPUs | Longest dispatch | Longest enqueue | Busiest partition in the 2nd second |
+|---|---|---|---|
+| 32, on an idle machine | 158 ms | 159 ms | Not recorded |
+| 10 | 1,408 ms | 1,924 ms | 7.4% |
+| 10 | 2,092 ms | 2,931 ms | 8.7% |
+
+On 10 vCPUs, the second after the split completed 7,100 to 7,800 tasks, and the backlog took two or three more seconds. The goal therefore needs spare CPUs.
+
+Not measured: a saturated ancestor, a large retention, and a group of 0.4.1, whose enqueues always visit the ancestor.
 
 ## After a loss of data
 

@@ -48,6 +48,14 @@ The pause's timeout is 20 ms above the shortest of the node's probe rounds. Lead
 
 The noise exceeds any effect, so the goal of 1.2 times the p99 at 30,000 tasks/s remains to be measured. A restore of 780,000 finished tasks from 33 files took 15 s, with the start of its cluster.
 
+`bin/backup-benchmark workloads/reference.json` ran once, on 32 vCPUs that lost 5.3 cores to their host. The history was correct.
+
+| Goal | Result |
+|---|---|
+| A recovery point of 5 s | Met: the last cut was at most 2.73 s old, sampled about four times a second. The standby's was up to 9.65 s old. |
+| A promotion within 60 s | Met: 8.6 s, 10.7 s until a broker was ready, and 18.1 s until 40,000 queues ran |
+| A p99 within 1.2 times | Not shown: the p99 was 45 ms and the p50 10.5 ms, with the standby on the same disk, and no run without a follower had that host |
+
 ## Not done
 
 Every base copies every row. With a week of task keys that is most of the backup, and it needs an archive whose blocks are immutable and have names.

@@ -73,3 +73,24 @@ The first run of the manual's procedure, with 24 nodes on starved CPUs, found wh
 in sets of their own, and looked a partition's group up in the layout. When a publication changed that under a running tenure, it removed the partition from the wrong set. It now asks the tenure, whose location is constant.
 
 In the first `chaos` runs, a fifth of the writes timed out after a second. A plan then needed minutes for its 512 probes, and freezes expired. The probes and drops are now one request per group, and a command resends a small write after 50 ms.
+
+## Measurements
+
+The goal was 2 million rows/s with 50 million retained tasks under `reference`, a p99 of 50 ms, and no wait over 1 s. **The rate is missed about tenfold, and the latencies are not shown.**
+Each row is one run of `bin/growth-benchmark`. The rates count only the loaded rows.
+
+| Loaded tasks | Tasks/s | vCPUs | Rows/s: add; remove | Dispatch p99 | Longest wait: add; remove |
+|---|---|---|---|---|---|
+| 4 million | 500 | 8, shared with other work | 224,000; 345,000 | 72 ms | 535; 102 ms |
+| 10 million | 8,000 | 10, saturated | 205,000; 235,000 | 684 ms | 2,847; 466 ms |
+| 50 million | 30,000 | 32, which waited for their host for 5 cores | Stopped by a timeout about 200 s after the first change began, so below 500,000 | No report | No report |
+
+The two runs that ended had no violation and no failed enqueue. The third left no logs, so it does not distinguish a slow copy from a stuck one.
+
+In the second run, 28 of 36 stack samples of the command's threads were in the pause of the source's [throttle](shard-stream.md#the-throttle). It compares a commit with the fastest recent one,
+and reaches its longest pause once about an eighth of them are 10 ms slower. A busy machine meets that without any copy. A baseline of commits during the pauses would tell the two apart, and was not tried.
+Without the throttle, the goal would still be near the limit: a leader's export thread took about 1.2 µs per row, and a set has three. Rows must travel as the archive's blocks for a week of task keys.
+
+The manual's procedure ran twice as written, with 24 processes and TLS on one overloaded machine, and with the unit's command line instead of systemd. Without load, the 768 moves took 34 s, and 50 s back.
+Under 300 tasks/s they took 56 and 105 s, and the history was correct. A store of 0.4.1 with 500,000 tasks was upgraded, and then got a second set and a split and lost that set again, under the same load.
+Its 5,000 earlier tasks stayed duplicates after each change of the sets.

@@ -8,7 +8,7 @@ All runs shared a machine whose load average was 80 to 270 on 32 vCPUs.
 | Check | Finding |
 |---|---|
 | The script for enqueues after a store outage | [Combined rows](combined-rows.md) wrote a waiting task of 1,000 bytes twice, so enqueues timed out on a limited link. It is fixed. |
-| The simulation | [A late copy of a creation undid a later deletion](bugs/queues-and-repairs/creation-copy-undoes-deletion.md). It is fixed. A seed costs about 0.3 core-seconds. |
+| The simulation | [A late copy of a creation undid a later deletion](bugs/queues-and-repairs/creation-copy-undoes-deletion.md). [A ready task lost a signal](bugs/tasks/signal-lost-after-eviction.md). Both are fixed. A seed costs about 0.3 core-seconds. |
 
 All 135 scripts ran at 4b395120 and at 34401b3b. Data and backups of 0.3.0, 0.4.0 and 0.4.1 opened whole at both, on both stores, with three brokers. The README's program, compiled against the SDK of 0.4.1,
 ran through the upgrade from 0.4.1, and again after each upgrade.

@@ -26,3 +26,4 @@ Deduplication, receipts, lease times and the order of enqueues in a broker. The 
 - [The repeat of a refused duplicate was always rejected](refused-duplicate-blocked-repeats.md)
 - [Two calls could both be told that they had created a task](colliding-call-ids.md)
 - [Wall clocks that are far off](wrong-wall-clocks.md)
+- [A ready task lost a confirmed signal after its partition was evicted](signal-lost-after-eviction.md)

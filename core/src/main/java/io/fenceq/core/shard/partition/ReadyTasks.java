@@ -187,6 +187,8 @@ public final class ReadyTasks {
 
     /** Call when the record of a ready task has changed. The task keeps its positions. */
     public void replacePointers(TaskRow task) {
+        // If the partition were evicted before the commit, its next index could read the outdated copy of the record.
+        partition.markChanged();
         allTasks.getEntries().remove(task.getIndexPosition());
         if (task.record.getRank() != 0) getRankedIndex(task).getEntries().remove(task.getRankedPointer());
         returnTask(task);

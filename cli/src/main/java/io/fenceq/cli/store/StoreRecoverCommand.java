@@ -85,7 +85,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
 
         ClusterDescription cluster = describeReplicaSet(admin);
         admin = admin.withExpectedNodes(cluster.replicas());
-        Map<String, NodeStatus> statusByAddress = waitForSurveys(admin);
+        Map<String, NodeStatus> statusByAddress = waitForSurveys(admin, addresses, TIMEOUT);
         checkEveryReplicaIsListed(statusByAddress.values());
         var shards = new RecoveredShards(cluster, otherAddresses, tls.loadSecurity());
         boolean isRecoveryNeeded = hasOutdatedCopies;
@@ -127,7 +127,8 @@ final class StoreRecoverCommand implements Callable<Integer> {
         for (String address : otherAddresses) {
             boolean isWaiting;
             try {
-                isWaiting = admin.getStatus(address, OTHER_SET_TIMEOUT).groups().stream()
+                isWaiting = waitForSurveys(admin, List.of(address), OTHER_SET_TIMEOUT).values().stream()
+                                .flatMap(status -> status.groups().stream())
                                 .anyMatch(group -> group.majorityLoss() != null)
                         && !admin.isRecoveryLocked(address, OTHER_SET_TIMEOUT);
             } catch (IOException e) {
@@ -159,11 +160,11 @@ final class StoreRecoverCommand implements Callable<Integer> {
     }
 
     /** A replica that has just started needs a moment to find a loss. Returns the last statuses after a timeout. */
-    private Map<String, NodeStatus> waitForSurveys(StoreAdmin admin) throws IOException, InterruptedException {
+    private static Map<String, NodeStatus> waitForSurveys(StoreAdmin admin, List<String> nodeAddresses, Duration requestTimeout) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (true) {
             Map<String, NodeStatus> statusByAddress = new HashMap<>();
-            for (String address : addresses) statusByAddress.put(address, admin.getStatus(address, TIMEOUT));
+            for (String address : nodeAddresses) statusByAddress.put(address, admin.getStatus(address, requestTimeout));
             boolean areSurveysComplete = statusByAddress.values().stream()
                     .flatMap(status -> status.groups().stream())
                     .allMatch(group -> group.canServeReads() || group.majorityLoss() != null);

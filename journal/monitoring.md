@@ -134,3 +134,10 @@ and 6.3 to 7.5 ms with them. Single seconds reached 230 ms during the commands a
 A lost broker was forgotten only when its name returned, so a Deployment or an autoscaling group stayed `degraded` for an hour. Now each new name that
 takes shards cancels one loss. It cancels the latest, which every observer has seen. A broker that took shards before the loss does not count: that is a
 growth followed by a loss (`ClusterStatusScenarioTest.eachBrokerWithANewNameReplacesOneLostBroker`).
+
+## An age of 0 after a takeover
+
+On a loaded machine, `HelmPodsTest` read 160 ready tasks with an age of 0. A survey gives index pages 20 ms to arrive, and marked its result
+as partial without them only if the owner had evicted partitions. The first guess, the combined rows of ready tasks, was wrong: holding the
+scans of a new owner gives the same answer for tasks that are 100 s old. Every missing page now makes the result partial. That alone would refuse the ages
+of all queues while workers drain one backlog as fast as its pages arrive, so such a partition reports the age of the task that it leased last.

@@ -13,6 +13,7 @@ import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.simulation.runtime.Node;
+import io.fenceq.store.ReadOperation;
 import io.fenceq.store.WriteOperation;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class ClusterStatusScenarioTest {
     private static final int SHARD_COUNT = 12;
 
-    private final Scenario scenario = new Scenario(4, SHARD_COUNT);
+    private Scenario scenario = new Scenario(4, SHARD_COUNT);
 
     @Test
     void namesKilledAndFrozenBrokersUntilTheyReturn() {
@@ -78,21 +79,62 @@ class ClusterStatusScenarioTest {
 
     @Test
     void reportsNoAgeOfAQueueWhileAnOwnerDoesNotAnswer() {
-        Request.Builder lookup = Request.newBuilder();
-        lookup.getGetQueueBuilder()
-                .setQueue(Scenario.QUEUE)
-                .setOmitPartitions(true)
-                .setIncludeAge(true);
-        var gateway = scenario.getOwner();
-        assertTrue(scenario.call(gateway, lookup).getGetQueue().hasOldestReadyMillis());
+        assertTrue(readQueueWithAge().getGetQueue().hasOldestReadyMillis());
 
         // No broker acquires the paused one's shards.
         scenario.store.setWriteInterceptor((nodeName, operations, delivery) ->
                 operations.stream().anyMatch(WriteOperation.AcquireLease.class::isInstance));
         scenario.getOtherBroker().getNode().pause();
 
-        var problem = scenario.call(gateway, lookup).getProblem();
+        var problem = readQueueWithAge().getProblem();
         assertTrue(problem.getRetryable() && problem.getDetail().contains("the age of queue="), problem.toString());
+    }
+
+    @Test
+    void reportsNoAgeOfAQueueUntilItsNewOwnerHasReadTheIndex() {
+        createBacklogAtNewOwner();
+        List<Runnable> scanResults = scenario.holdReadResults(ReadOperation.Scan.class, Integer.MAX_VALUE);
+        Response response = readQueueWithAge();
+        assertTrue(response.getProblem().getDetail().contains("the age of queue="), response::toString);
+
+        var unused = scenario.holdReadResults(ReadOperation.Scan.class, 0);
+        scanResults.forEach(Runnable::run);
+        scenario.scheduler.runFor(2 * SECOND);
+        assertTrue(readQueueWithAge().getGetQueue().getOldestReadyMillis() >= 60_000);
+    }
+
+    @Test
+    void reportsTheAgeOfAQueueWhoseWorkersWaitForAnIndexPage() {
+        createBacklogAtNewOwner();
+        var unusedAge = readQueueWithAge();
+        scenario.scheduler.runFor(2 * SECOND);
+        List<Runnable> scanResults = scenario.holdReadResults(ReadOperation.Scan.class, Integer.MAX_VALUE);
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues(Scenario.QUEUE).setMaxTasks(10);
+        var unusedLeases = scenario.submit(scenario.getOwner(), poll);
+        scenario.scheduler.runFor(SECOND / 10);
+        assertFalse(scanResults.isEmpty());
+
+        Response response = readQueueWithAge();
+        assertTrue(response.getGetQueue().getOldestReadyMillis() >= 60_000, response::toString);
+    }
+
+    private void createBacklogAtNewOwner() {
+        scenario = new Scenario(/* shardCount= */ 1);
+        scenario.enqueueToQueue(Scenario.QUEUE, 10);
+        // A takeover can lose 10 s of shard time.
+        scenario.scheduler.runFor(80 * SECOND);
+        scenario.crashOwner();
+        scenario.scheduler.runFor(20 * SECOND);
+    }
+
+    private Response readQueueWithAge() {
+        Request.Builder lookup = Request.newBuilder();
+        lookup.getGetQueueBuilder()
+                .setQueue(Scenario.QUEUE)
+                .setOmitPartitions(true)
+                .setIncludeAge(true);
+        return scenario.call(scenario.getOwner(), lookup);
     }
 
     @Test

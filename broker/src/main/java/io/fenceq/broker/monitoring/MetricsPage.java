@@ -104,7 +104,7 @@ final class MetricsPage {
         addGauge("fenceq_partitions", "Stored queue partitions that this broker owns.", backlog.getPartitionCount());
         addGauge(
                 "fenceq_backlog_partial",
-                "1 while the ages and the counts by queue lack evicted partitions that are still being read.",
+                "1 while the ages and the counts by queue lack partitions that are still being read.",
                 backlog.getPartial() ? 1 : 0);
         addFractionalGauge(
                 "fenceq_oldest_ready_task_age_seconds",

@@ -160,7 +160,9 @@ final class StoreRecoverCommand implements Callable<Integer> {
     }
 
     /** A replica that has just started needs a moment to find a loss. Returns the last statuses after a timeout. */
-    private static Map<String, NodeStatus> waitForSurveys(StoreAdmin admin, List<String> nodeAddresses, Duration requestTimeout) throws IOException, InterruptedException {
+    private static Map<String, NodeStatus> waitForSurveys(
+            StoreAdmin admin, List<String> nodeAddresses, Duration requestTimeout)
+            throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (true) {
             Map<String, NodeStatus> statusByAddress = new HashMap<>();

@@ -101,8 +101,11 @@ final class BacklogSurvey {
             QueuePartition partition = remainingPartitions.poll();
             if (partition != null) {
                 long oldestReadyMillis = partition.readyTasks.findOldestReadyMillis();
+                if (oldestReadyMillis < 0) {
+                    cost += PAGE_READ_COST;
+                    if (isSecondPass) oldestReadyMillis = partition.readyTasks.findLastLeasedAgeMillis();
+                }
                 hasMissingPages |= oldestReadyMillis < 0;
-                if (oldestReadyMillis < 0) cost += PAGE_READ_COST;
                 sum.addPartition(partition, oldestReadyMillis);
                 if (partition.countTasks(TaskState.WAITING) > 0)
                     waitingEntries.add(waitingAges.getEntry(
@@ -121,7 +124,7 @@ final class BacklogSurvey {
             isSecondPass = true;
             startPass(PAGE_READ_DELAY_NANOS);
         } else {
-            if (hasMissingPages && !evictedQueues.isEmpty()) sum.markPartial();
+            if (hasMissingPages) sum.markPartial();
             readWaitingAges();
         }
     }

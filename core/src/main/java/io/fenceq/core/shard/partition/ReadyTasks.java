@@ -35,6 +35,9 @@ public final class ReadyTasks {
     /** The result of {@link #getFirstReadyNanos} while no index page is in memory. */
     private long cachedFirstReadyNanos = UNKNOWN_READY_TIME;
 
+    /** The shard time at which the task that was leased last became ready, or {@link #UNKNOWN_READY_TIME}. */
+    private long lastLeasedReadyMillis = UNKNOWN_READY_TIME;
+
     private boolean isClosed;
     private boolean isThrottled;
     private @Nullable FairTasks fairTasks;
@@ -107,6 +110,7 @@ public final class ReadyTasks {
         if (index.needsPage()) index.loadPage(this::notifyListener);
         if (pointer == null) return false;
         recordTurn(readyIndex, pointer);
+        lastLeasedReadyMillis = pointer.readyMillis();
         cachedFirstReadyNanos = UNKNOWN_READY_TIME;
         if (RecordCopies.hasCopy(pointer)) {
             if (bodyReadAhead == null) bodyReadAhead = new BodyReadAhead(partitions.storage, partition.getQueueId());
@@ -131,6 +135,16 @@ public final class ReadyTasks {
         PagedIndex index = allTasks.getEntries();
         if (index.needsPage()) index.loadPage(this::notifyListener);
         return index.isComplete() ? 0 : -1;
+    }
+
+    /**
+     * Returns the time since the task that was leased last became ready, or -1 if there is none. It approximates {@link
+     * #findOldestReadyMillis} while workers lease the tasks as fast as the index pages arrive.
+     */
+    public long findLastLeasedAgeMillis() {
+        if (lastLeasedReadyMillis == UNKNOWN_READY_TIME || !partitions.operations.isShardOpen()) return -1;
+        ShardStorage storage = partitions.storage;
+        return computeAgeMillis(storage.tenure.toBrokerNanos(lastLeasedReadyMillis), storage.context.getNanos());
     }
 
     /** Returns when the task with the lowest ID became ready, {@link #NO_READY_TASK} or {@link #UNKNOWN_READY_TIME}. */

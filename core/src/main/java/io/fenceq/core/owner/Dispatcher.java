@@ -285,10 +285,15 @@ final class Dispatcher {
         if (!isPriorityTurn) subscription.rotateSelector(selector);
         subscription.missedTurns.isRegularTurn = false;
         PendingPull pollPull = isSlow ? null : pollTurns.findPull(partition);
+        // The next turn of a lower priority is so far away that a permit would expire before it.
+        if (partition.hasRateLimit()
+                && !isPriorityTurn
+                && (isOutranked || pull.getPull().getTurn() == Pull.Turn.LOWER_PRIORITIES))
+            missedTurns.skipFirstMiss(partition);
         boolean isUsed = serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull);
         if (isUsed) missedTurns.removePartition(partition);
         // The gateway has counted the turns that it gave to the highest priority.
-        boolean isCounted = !isPriorityTurn || (isUsed && turn != Pull.Turn.HIGHEST_PRIORITY);
+        boolean isCounted = isUsed && !(isPriorityTurn && turn == Pull.Turn.HIGHEST_PRIORITY);
         if (isOutranked && isCounted) priorityTurns.share.recordTurn(isPriorityTurn);
         return true;
     }

@@ -62,6 +62,11 @@ final class MissedTurns {
         subscriptionsByPartition.put(partition, subscription);
     }
 
+    /** If {@code partition} misses the turn that it is about to get, it is owed a credit at once. */
+    void skipFirstMiss(QueuePartition partition) {
+        delayedPartitions.add(partition);
+    }
+
     void endWait(QueuePartition partition) {
         if (waitingPartitions.isEmpty() || !waitingPartitions.remove(partition)) return;
         if (partition.hasRateLimit()) wokenPartitions.add(partition);

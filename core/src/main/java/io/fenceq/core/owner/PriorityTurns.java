@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The turns that one subscription gives to its highest priority, ahead of its regular round-robin. A backlog misses its turn
- * again and again, while it waits briefly for admission, an index page or a permit. Lower priorities would take all credits
- * meanwhile, so they wait with it. See journal/priorities.md.
+ * again and again, while it waits briefly for admission or an index page. Lower priorities would take all credits
+ * meanwhile, so they wait with it. They do not wait for a permit, which takes a commit and may be refused. See journal/priorities.md.
  */
 final class PriorityTurns {
     /** Bounds the time for which one missed turn keeps credits from lower priorities. */
@@ -66,8 +66,10 @@ final class PriorityTurns {
 
     void recordMissedTurn(QueuePartition partition) {
         int priority = partition.readyTasks.getPriority();
-        if (priority == 0 || dispatcher.isSlow(partition) || (awaitedPartition != null && priority <= awaitedPriority))
-            return;
+        if (priority == 0
+                || partition.readyTasks.hasRequestedPermit()
+                || dispatcher.isSlow(partition)
+                || (awaitedPartition != null && priority <= awaitedPriority)) return;
         awaitedPartition = partition;
         awaitedPriority = priority;
         waitTimer.scheduleWithin(MAX_WAIT_NANOS);

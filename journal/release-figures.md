@@ -24,9 +24,9 @@ Each figure is of the development build that its row names, and the code changed
 | Java SDK and generator on `peer` | 15 µs | Not measured | 15 to 17 µs on `peer-wide`, in single short runs |
 | **Latency** | | | |
 | `reference` on loopback, p99 | 5 ms | Missed | 8.9, 16 and 13 ms on a busy host (9232c3b2); 6.8 ms in one run of 30 s (86187c99) |
-| `shared-group` on loopback, p99 | 5 ms | Not measured | |
+| `shared-group` on loopback, p99 | 5 ms | Missed | [7.7 ms](#single-runs-of-1a730488) in one run (1a730488) |
 | `reference`, three zones 1 ms apart, p99 | 10 ms | Not measured | |
-| `peer` and `reference`, three zones 40 ms apart, p50 | 2.2 round trips | Not measured | See [below](#runs-that-show-nothing). |
+| `peer` and `reference`, three zones 40 ms apart, p50 | 2.2 round trips | **Met** in one run each | [2.06 and 2.07](#three-zones) (1a730488) |
 | **Peak** | | | |
 | `peak`, p99: healthy; a machine down; its catch-up | 25; 50; 50 ms | Missed | 66 ms when healthy, at [60,000 of the 150,000 tasks/s](peak.md) |
 | Longest wait on `peak`: killed; paused or cut off | 1; 2 s | Missed; not measured | 19 s after a kill at 60,000 tasks/s |
@@ -38,11 +38,11 @@ Each figure is of the development build that its row names, and the code changed
 | Other queues' p99 beside 1 flood; 10 floods; large tasks | 2x | Missed | 4.3 to 4.4x; 8.8 to 14x; 2.6 to 6.0x |
 | The same beside a retry storm | 2x | **Met** | 1.8, 1.9 and 1.3x |
 | **Backlog and retention** | | | |
-| 5 million tasks at 30,000/s: live p99; drain | 50 ms; 100,000/s | Not measured | |
+| 5 million tasks at 30,000/s: live p99; drain | 50 ms; 100,000/s | Missed | [1,168 ms; 94,600/s](#backlog) in one run (1a730488) |
 | The same, faster than the disk: live p99 | 100 ms | Not measured | |
 | `reference` with 250 million keys | 1.5x of empty; 0.05 reads per enqueue | Not measured | |
 | **Growth** | | | |
-| A replica set is added and removed, with 50 million keys | p99 50 ms; no wait over 1 s; 2 million rows/s | Not measured | |
+| A replica set is added and removed, with 50 million keys | p99 50 ms; no wait over 1 s; 2 million rows/s | Missed; latencies not shown | About [200,000 rows/s](shard-moves.md) in smaller runs on busy machines |
 | From 1 to 16 partitions under 20,000 tasks/s | No wait over 1 s; spread within 60 s | **Met** in one run | 158 ms (755a7c2b); [missed on busy machines](splits.md) |
 | **Scale** | | | |
 | Simulated frames per task with 100 to 1,000 brokers: normal; busy | 2; 3.5, and level | **Met** with a namespace per pool | [0.8 to 1.2; 1.5 to 2.9](../docs/scaling.md#simulated-frames-between-brokers). One namespace for all pools misses it. |
@@ -50,10 +50,49 @@ Each figure is of the development build that its row names, and the code changed
 | Rolling restart of 400 brokers | p99 1.3x; no failed enqueue | **Met** in one run | [154 ms](../docs/scaling.md#separate-machines), against 161 and 229 ms when healthy; 400 of 909 brokers |
 | 1,000 machines under `reference` | p99 100 ms; no violation or failed enqueue | Missed | 161 and 229 ms with 909 brokers on 480 machines; no violation or failed enqueue |
 | **Regions** | | | |
-| 2 + 2 + 1 replicas at 10,000 tasks/s; a region is cut off | 2.3 round trips; serving within 5 s | Not measured | [2.2 round trips and 2.3 s](regions.md#measurements) at 3,000 tasks/s |
-| Continuous backup beside `reference`: recovery point; p99; promotion | 5 s; 1.2x; 60 s | Not measured | [2.2 s](continuous-backup.md#measurements) beside 5,000 tasks/s |
+| 2 + 2 + 1 replicas at 10,000 tasks/s; a region is cut off | 2.3 round trips; serving within 5 s | p50 met; the wait missed | [2.3 round trips; one task waited 5.02 s](regions.md#measurements), in one run on a contended host |
+| Continuous backup beside `reference`: recovery point; p99; promotion | 5 s; 1.2x; 60 s | **Met**; not shown; **met** | [2.7 s; unknown; 18 s](continuous-backup.md#measurements), in one run on a contended host |
 | **Fairness** | | | |
-| The others' p99 beside a batch of 200,000 tasks | 2x, plus a handler's time | Missed | 69 ms against 28 in one run; 23 against 30 ms if the batch is paced (755a7c2b) |
+| The others' p99 beside a batch of 200,000 tasks | 2x, plus a handler's time | **Met** | [21, 17 and 17 ms](fairness-keys.md), against bounds of 29, 28 and 30 ms |
+
+## Single runs of 1a730488
+
+Each is one run, without a run of 0.4.1 beside it, and had under 0.1 cores of steal.
+
+`shared-group` had a dispatch p50 of 2.9 ms, a p99 of 7.7 ms and a p99.9 of 15 ms, at 311 µs of server CPU per task. Its history passed.
+
+### Three zones
+
+The zones were 40 ms apart, and the load was 1,000 tasks/s. The two clusters ran at the same time, on 16 cores each. Both histories passed.
+
+| Workload | Dispatch p50 (ms) | In round trips | p99 (ms) | In round trips |
+|---|---|---|---|---|
+| `peer` | 82.4 | 2.06 | 93.8 | 2.35 |
+| `reference` | 82.7 | 2.07 | 106.6 | 2.67 |
+
+### Failover
+
+`FAULTS="kill:1 pause:2" bin/failover-benchmark 0 workloads/reference.json` passed, and no enqueue failed. The longest wait of the cold start was 0.35 s.
+
+| Fault of 5 s | Longest wait (s) | p99 of its later seconds (ms) | Longest wait after the return (s) | p99 of the seconds after the return (ms) |
+|---|---|---|---|---|
+| Machine 1 is killed | 0.77 | 7 to 12 | 0.21 | 21 to 144 |
+| Machine 2 is paused | 0.90 | 21 to 38 | 0.31 | 21 to 119 |
+
+The five seconds before the first fault had a median p99 of 80 ms, against 20 ms in [0.4.0](figures-of-0.4.md#failover). The p99 was lowest while a machine was down. The cause was not traced.
+
+### Backlog
+
+The servers had 12 cores and one disk, and the options were `--tasks 5000000 --payload-bytes 2560 --fill-rate 30000 --drain-seconds 45 --probe-seconds 5`.
+**The measuring script's own timeout ended the run before its last checks,** so it has no verdict, and no latency during the drain.
+
+| Measurement | Result |
+|---|---|
+| Fill | 25,200 tasks/s, of 30,000 offered |
+| Live dispatch p50 / p99 before the fill; during it | 1.6 / 4.8 ms; 92 / 1,168 ms |
+| Drain, over its first 45 s and 4.3 million tasks | 94,600 tasks/s |
+| Takeover when full; during the drain | 0.10; 0.17 s |
+| Per replica when full: state; log; resident memory | 14,100 MiB; 4,200 to 6,500 MiB; 2,760 MiB |
 
 ## Interfaces
 

@@ -201,6 +201,20 @@ class TaskLeaseTest {
         assertEquals(List.of(tasks.get(1)), broker.call(poll).getLeaseTasks().getTasksList());
     }
 
+    /** The later copy can be the one from a closed connection, so the caller of the earlier one may still wait. */
+    @Test
+    void failsAPollThatACopyWithItsRequestIdReplaces() {
+        broker.enqueueTasks("refunds", "a", "a-1");
+        String poll = "lease_tasks {queues: 'refunds' wait_millis: 60000 request_id: 'poll-1'}";
+        List<Response> earlier = broker.submit(poll);
+        List<Response> later = broker.submit(poll);
+        assertTrue(broker.await(earlier).getProblem().getRetryable(), earlier::toString);
+
+        List<LeasedTask> tasks = broker.await(later).getLeaseTasks().getTasksList();
+        assertEquals(1, tasks.size());
+        assertEquals(tasks, broker.call(poll).getLeaseTasks().getTasksList());
+    }
+
     @Test
     void answersAWaitingPollWhenATaskArrives() {
         List<Response> poll = broker.submit("lease_tasks {queues: 'ref*' wait_millis: 60000}");

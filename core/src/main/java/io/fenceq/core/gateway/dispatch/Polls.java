@@ -102,7 +102,11 @@ public final class Polls {
             };
         }
         Exchange exchange = known == null ? new Exchange() : known;
-        answer(exchange, createResponse(List.of()));
+        // An empty result would say that no task is ready, and the earlier caller can be the one that still waits.
+        answer(
+                exchange,
+                Problems.createResponse(
+                        ErrorCode.UNAVAILABLE, "another poll with the same requestId has replaced this one"));
         exchange.callback = callback;
         if (known == null) {
             if (key != null) exchangesByKey.put(key, exchange);

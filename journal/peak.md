@@ -1,6 +1,6 @@
 # The peak workload
 
-**The target is missed.** Three machines of 8 cores carried 60,000 tasks/s of `peak` with a p99 of 66 ms, and at most 110,000 to 126,000 tasks/s. At 150,000 they
+**The target is missed.** The [second round](#second-round) removed the collapse. In the first, three machines of 8 cores carried 60,000 tasks/s of `peak` with a p99 of 66 ms, and at most 110,000 to 126,000 tasks/s. At 150,000 they
 collapsed in three of four runs. The target is 150,000 tasks/s with a p99 of 25 ms, and of 50 ms with a machine down.
 
 **Questions for borrowed machines.** `peak` had never run, and needs 32 idle cores. On one host of that size: which threads saturate first, and on what?
@@ -112,3 +112,64 @@ and there is about one commit per task. Half of a gateway's time is spent on pac
 
 **Question for borrowed machines.** On 12 local cores the generator of `peak` saturates at 20,000 tasks/s, before the servers do. With three machines of 8 cores and separate generators:
 what ends the service under overload, where does the time of a kill and of a return go, and do the changes remove both with default settings?
+
+The setup is that of the first round, with default settings. *Before* is 4b395120. *After* has the changes below, but the runs at 60,000 tasks/s lack the last one.
+Hosts took 0 to 5 of a machine's 8 cores as steal, which changed from minute to minute and decided most latencies. No run reported a violation. Most were stopped while hot keys still had a backlog, so they lack the final check.
+
+### Results
+
+Three sets of machines ran each case at the same time, in the order: kill after, kill before, no fault, overload after without the last change, overload before, overload after, kill at 40,000 tasks/s.
+
+| Thousands of tasks/s, per set | Before | After |
+|---|---|---|
+| 150,000 offered: mean of seconds 20 to 70 | 45; 64; 28 | 99; 93; 82 |
+| The worst of those seconds | 2; 33; 2 | 83; 64; 55 |
+| The next 30 s, with 60,000 offered and a backlog | 75; 68; 26 | 96; 59; 78 |
+| Live brokers removed | 5; 8; 8 | 0; 0; 0 |
+| 60,000 offered: the 25 s after a kill | 11; 16; 57 | 56; 42; 55 |
+| The 55 s after the restart | 11; 30; 33 | 62; 60; 51 |
+| The longest wait, in seconds: kill, and restart | 25, 79; 25, 79; 16, 62 | 23, 34; 24, 63; 54, 64 |
+| Live brokers removed | 3; 4; 3 | 0; 1; 0 |
+
+Two of the kills *after* began with a backlog of 20 s, because of steal. The overload runs ended before their backlog had drained. One earlier run on quiet machines completed 127,000 tasks/s, and was healthy again
+34 s after its load fell. [The manual](../docs/performance.md#many-queues-and-workers) has the runs at 40,000 tasks/s and without faults, and [Scaling](../docs/scaling.md#separate-machines) those of `scale`.
+
+Further runs *after*, on sets with up to 3.9 cores of steal: at 60,000 tasks/s, four completed 60,000, 63,000 (with a backlog), 52,000 and 54,000, and enqueues failed in the last. Only the first finished its check, with a p50 of 52 ms and a p99 of 3.3 s.
+Three more kills completed 55,000, 72,000 and 45,000, and then 54,000, 57,000 and 45,000, with waits of up to 74 s and no removal. Their counterparts *before* overlapped a file transfer, and are left out.
+One run at 100,000 tasks/s kept up, while its busiest queues waited for up to 49 s.
+
+### Changes
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| A full collection, or a young one on a saturated machine, exceeded the heartbeat timeout. | A broker extends its own timeout after a delay, and before a full collection (`PauseForecast`). | In `PausingBrokerTest`, no removal on 40 seeds, each of which has one without it. With 3 GiB, a run survived seven full collections. |
+| The same pauses made thousands of workers reconnect, and return. | Workers on shared connections wait twice as long. | In that run a broker's streams varied by 50. Before, 1,000 to 3,000 moved. The runs differed in other changes too. |
+| The default heap had a full collection every 20 s. | Its limit is 8 GiB instead of 3. | 127,000 instead of 92,000 tasks/s under overload; one run each on the same machines |
+| Request rates per thread were too low for pacing, although wake-ups dominated. | The interval also follows the queueing of store writes. | 1.90 instead of 2.16 cores per broker, alternating every 5 s in one run. A fixed 8 ms gave 1.67, and added 10 ms at the median. |
+| A broker with half of the shards counted as starved beside a peer that was as busy. | The peers are judged with their share of its load. | Only in `SlownessDetectorTest` |
+| A returning broker got all shards and workers within 5 s, and saw its pools as small, so it told their workers to spread. | Steps wait for their shards, workers return over up to 10 s, and a returning worker is not spread meanwhile. | A survivor's streams fell steadily, instead of swinging between 2,800 and 7,800. No gain in the longest wait was visible. |
+| A takeover discarded its first page, and read three rows per partition. | It scans a shard with up to 1,024 partitions. | **None visible:** the mean takeover took 1.8 s before, and 1.1 and 1.8 s at two brokers after. |
+| Searches for lease notices took 15% of an overloaded owner, and checks of links and streams 10% of a gateway. | Longer pauses, one pass, a cached flag | Not measured |
+| Brokers still fell silent for over 4 s, probably because a saturated owner's view waited behind its requests. | An owner that flushes has not stalled. | Removals in three overloads fell from 4 to 0, and throughput rose from 75, 97 and 42 to 99, 93 and 82 thousand. |
+
+**Wrong guesses.** That four client threads would help a survivor with 10,000 streams: one run was no better. That the first change would suffice: it needed the last.
+
+### Where the time goes
+
+| | 60,000 tasks/s, on quiet machines | Overload, at 127,000 tasks/s |
+|---|---|---|
+| Cores per machine: gateways; owners; store | 0.8; 0.8; 1.1 | 1.1; 1.4; 2.0 |
+| The tunnel and interrupts; idle | About 1.9; 2.9 | About 2.0; 1.5 |
+| Gateways | System calls and HTTP/2 frames of single tasks, and 6% for checks of streams | The same; a machine receives about 80,000 packets a second at either rate. |
+| Owners | No line has over 2%. | The same |
+| Store | Replication's event loops take a third. | Writing and compacting RocksDB take 45%. |
+
+| Phase of a failure at 60,000 tasks/s | Duration | Cost |
+|---|---|---|
+| Takeover of 170 shards per survivor, and reconnection of 6,700 streams | 2 s | About 70,000 tasks. The compiler takes a core, and the key filters miss for 5 s. |
+| Two machines | | They are at their capacity, so that backlog shrinks slowly. |
+| The returning replica copies the log. | 12 to 50 s | The survivors send up to 200,000 packets a second, and their write latency doubles. |
+| The cold broker takes its shards. | 15 s | Its compiler takes 1.5 cores. |
+
+**Why a wait is ten times the stall.** A saturated owner serves its queues in turn, so the busiest queue bears nearly the whole backlog. Not built: a rate limit on a replica's catch-up, and moving shards away from a machine that
+is saturated while others are not. The latter is what the runs with steal, and those on twelve machines, lacked.

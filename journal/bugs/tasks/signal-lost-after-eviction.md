@@ -10,4 +10,4 @@ The task's lease then started from that copy, and overwrote the record that had 
 
 **Cost.** The first signal to a ready task also writes the partition's record.
 
-**Test.** That seed passes. There is no scenario test yet.
+**Test.** That seed passes, and `EvictedSignalScenarioTest` loses the signal without the fix.

@@ -74,3 +74,26 @@ A queue of priority 0 with half of that load waited for 70 s. A low priority tog
 | Count no wait while all permits are in use | Not built. A client cannot see a permit whose lease is still being committed, so the check would have to exempt limited queues. |
 | Limits in proportion to each queue's load, with 300 (b7720ff6) or 100 (41d526a0) for the busiest | Reverted. It rested on 430 tasks/s for the busiest queue, but the skew applies to groups of three queues. It loosened exactly the queues that failed. |
 | **Keep 60 permits and the check of waits** | Chosen. A queue of the highest priority carries the same load with that limit, so the workload has not been shown to be wrong. |
+
+## The runs of `chaos`
+
+Each run had shard moves and splits, except that PostgreSQL has no moves. The limit for a wait without a fault is 32 s. No run showed a loss, a duplicate or a reordering.
+The machine's load average was 27 to 250, mostly from work on other CPUs. † marks nodes that had only the client compiler, as they do by default on 8 vCPUs.
+
+| Build and workload | Seed: longest wait without a fault | vCPUs |
+|---|---|---|
+| Before 76e4acc6 | 102: 102 s; 103: 106 s; 108†: 92 s | 10 |
+| | 104: 105 s; 105: 82 s | 8 |
+| | 106: 84 s; 107: 89 s | 16, on a contended host |
+| | 101: 257 s, with 1,732 failed enqueues, and not drained | 8, shared |
+| | 111 on PostgreSQL: 80 s, with 38,246 failed enqueues | 10 |
+| The same, without limits | 101† and 105† pass | 10 |
+| The same, with one priority | 105† passes | 10 |
+| The same, with higher limits | 102† with 200: 34 s; 101† with b7720ff6: 68 s | 10 |
+| With the change of 76e4acc6 | **101† and 105† pass;** 109†: 36 s; 110†: 36 s; 104†: 60 s | 10 |
+| | 102: 93 s; 103: 120 s; 111 on PostgreSQL: 114 s, with 20,132 failed enqueues | 8 |
+
+The failed runs of the last two rows completed only 1,300 to 1,730 of the 2,000 tasks/s, and 444 on PostgreSQL. They do not separate a lack of CPUs from a remaining defect.
+
+Seed 110 also reported one `REORDERED_TASK`. The change feed of its store had all enqueues of that key in call order. The task was cancelled with a blocked predecessor 0.24 s after its commit,
+and its successor ran before its acknowledgment arrived. The checker exempted that case in its comparison of task IDs, but not in that of call indexes.

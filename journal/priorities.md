@@ -32,3 +32,15 @@ The rejected options were not built.
 With several partitions, a polling worker gave the lower priority 21 to 22%. An owner with only lower priorities got an eighth of the gateway's pulls, and each owner with both gave away an eighth of the rest.
 Halving both shares would have been wrong where each owner has one priority, so an announcement now says whether its owner also has lower ones. While some owner has only those, the gateway alone counts the turns, and each pull says
 whose turn it is. In the simulation, with 4 partitions per queue on 3 brokers, the lower priority's part of 200 leases fell from 37 to 24 for polls, and from 35 to 24 for a stream. With 1, 2 or 12 partitions it stayed at 20 to 28.
+
+## A low priority with a limit
+
+`chaos` passed with priorities or with limits on leased tasks, and [failed with both](concurrency-limits.md#the-runs-of-chaos). Three rules changed together (76e4acc6):
+
+| Change | Its own gain |
+|---|---|
+| Lower priorities no longer wait while a higher one awaits a permit | Not measured alone. |
+| A turn of the lower priorities counts only if it leases a task | With the first, a limited queue beside a busy worker got 9 instead of 8 leases, and still none under a shared limit. |
+| A limited partition of a lower priority holds a credit from its first miss on | Under a shared limit, that queue got 3 leases instead of none. Its permit needs three round trips, and had expired before each next turn. |
+
+Two seeds of `chaos` that had failed then passed, and six still failed on saturated CPUs. **Wrong guess:** that the wait for a higher priority's permit was the main cause. In a simulation of four limited queues beside one of low priority, it cost that queue at most 7%.

@@ -10,14 +10,14 @@ Each figure is of the development build that its row names, and the code changed
 | Measurement | Goal | Verdict | Figure |
 |---|---|---|---|
 | **Throughput** | | | |
-| `peer-wide` on 12 cores | 600,000/s | Missed | 300,000/s in three runs (5b00fecd); 380,000/s in one of three (2eab628b) |
+| `peer-wide` on 12 cores | 600,000/s | Missed | 360,000/s in three runs (76e4acc6) |
 | The same, beside Kafka's share groups | Above them in one run | Not measured | They held 400,000/s on another VM. |
-| `peer` | 400,000/s | Missed | 200,000/s in [one short run](where-the-time-goes.md#other-traffic) (86187c99) |
+| `peer` | 400,000/s | Missed | 220,000/s in three runs (76e4acc6) |
 | One partition | 200,000/s | Missed | 70,000/s in one short run (86187c99) |
 | HTTP with one task per call | 100,000/s | Missed | 45,000/s in three runs (e61c720b); saturated at [59,000/s](#interfaces) |
 | SQS in batches | 150,000/s | Missed | 55,000/s in three runs (e61c720b); saturated at 62,000 to 74,000/s |
 | **Cost** | | | |
-| CPU per task at the highest rate: brokers; all servers | 9; 17 µs | Missed | 13 µs in one short run (86187c99); 24 µs in three runs (5b00fecd) |
+| CPU per task at the highest rate: brokers; all servers | 9; 17 µs | Missed | 13 µs in one short run (86187c99); 21 to 23 µs in three runs (76e4acc6) |
 | Allocation in the broker | 1 kB | Missed | [4.9 kB](where-the-time-goes.md#what-stands-in-the-way) in the owner alone |
 | Bytes written per replica | 650 B | Not measured below the limit | 640 to 666 B in three overloaded runs of 36 s (755a7c2b) |
 | Server CPU per task on `reference` | 150 µs | Missed | 290 to 296 µs (9232c3b2) |
@@ -28,8 +28,8 @@ Each figure is of the development build that its row names, and the code changed
 | `reference`, three zones 1 ms apart, p99 | 10 ms | Not measured | |
 | `peer` and `reference`, three zones 40 ms apart, p50 | 2.2 round trips | **Met** in one run each | [2.06 and 2.07](#three-zones) (1a730488) |
 | **Peak** | | | |
-| `peak`, p99: healthy; a machine down; its catch-up | 25; 50; 50 ms | Missed | 66 ms when healthy, at [60,000 of the 150,000 tasks/s](peak.md) |
-| Longest wait on `peak`: killed; paused or cut off | 1; 2 s | Missed; not measured | 19 s after a kill at 60,000 tasks/s |
+| `peak`, p99: healthy; a machine down; its catch-up | 25; 50; 50 ms | Missed | [82,000 to 99,000 of the 150,000 tasks/s](peak.md) completed; no run had a p99 under 100 ms, on contended machines |
+| Longest wait on `peak`: killed; paused or cut off | 1; 2 s | Missed; not measured | 23 to 54 s after a kill at 60,000 tasks/s |
 | 500,000 leased tasks, and then a failure | No lease expires | Missed | 440,000 leases, of which 42,000 expired |
 | **Overload** | | | |
 | Delivered under 2 to 3 times the capacity for 60 s | 90% | Missed, already in 22 s | [52, 45 and 47%](../docs/overload.md#results) of the capacity before (724a7691) |
@@ -46,7 +46,7 @@ Each figure is of the development build that its row names, and the code changed
 | From 1 to 16 partitions under 20,000 tasks/s | No wait over 1 s; spread within 60 s | **Met** in one run | 158 ms (755a7c2b); [missed on busy machines](splits.md) |
 | **Scale** | | | |
 | Simulated frames per task with 100 to 1,000 brokers: normal; busy | 2; 3.5, and level | **Met** with a namespace per pool | [0.8 to 1.2; 1.5 to 2.9](../docs/scaling.md#simulated-frames-between-brokers). One namespace for all pools misses it. |
-| `scale` on 3 and 12 machines | 120,000/s; 80% of linear | Not measured | |
+| `scale` on 3 and 12 machines | 120,000/s; 80% of linear | Missed | On contended machines, a p99 of 151 ms or more at 60,000/s; 149,000/s completed |
 | Rolling restart of 400 brokers | p99 1.3x; no failed enqueue | **Met** in one run | [154 ms](../docs/scaling.md#separate-machines), against 161 and 229 ms when healthy; 400 of 909 brokers |
 | 1,000 machines under `reference` | p99 100 ms; no violation or failed enqueue | Missed | 161 and 229 ms with 909 brokers on 480 machines; no violation or failed enqueue |
 | **Regions** | | | |

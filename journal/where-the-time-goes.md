@@ -54,3 +54,30 @@ These are single runs of 86187c99.
 3. **The owner's 10 µs have no hot spot.** The largest method has 6%, a task allocates 4.9 kB in about 45 objects, and a miss of the cache takes 160 to 330 ns on this machine. [Chunks and inlining](cache-sized-chunks.md)
    gained about a tenth each. A larger prefetch distance for allocations gained nothing (10.85 µs with and without). The rest needs tasks in primitive arrays.
 4. **The generator shares the caches.** Under overload it took 37 to 51 µs per task with its concurrent collector and 16 to 23 with the parallel one. Below the limit it took 17 and 15.
+
+## After the combined rows of waiting tasks
+
+[That change](combined-rows.md#tasks-that-wait) removed the second obstacle for tasks that wait under a second. These are single runs of the commit before it and of the change, by the same method.
+
+| µs per task | `peer-wide`, 440,000 offered: before | After | `peer`, 320,000 offered: after |
+|---|---|---|---|
+| Completed tasks/s | 354,000 | 389,000 | 131,000 |
+| Gateways | 5.0 | 4.9 | 9.0 |
+| Owners | 11.8 | 11.5 | 21.4 |
+| The store's loops; apply; writer | 3.6; 2.7; 2.5 | 3.2; 2.0; 2.3 | 7.9; 6.2; 13.2 |
+| All servers | 30.3 | 27.6 | 80.5 |
+| The busiest server thread | An owner, 78% | An owner, 79% | The store's writer, 59% |
+| A store write; an enqueue at the gateway, mean (ms) | 27; 67 | 24; 60 | 29; 185 |
+
+Before the change, 380,000 tasks/s held for 60 s in one of three runs (2eab628b): the others had a p99 of 2.8 s, and 7% of failed enqueues. After it, 360,000 held in three of three, and no higher rate was tried for 60 s.
+A new profile of the owners was as flat as before.
+
+**What did not help a general overload.** `bench overload` delivers about half of the capacity, and these single runs of 12 s tried three explanations. None was kept.
+
+| Variant | Delivered, as a share of the capacity |
+|---|---|
+| Unchanged | 49% |
+| The SDK's window sends its newest call first once the oldest is near its deadline | 46%, with 79,000 instead of 340,000 timeouts |
+| The same, with a latency target for bulk work that is 18 ms higher, and no lower target for late leases of combined tasks | 43% |
+
+In the last two, the store's writers were 70 to 83% busy. In all three, more tasks were accepted than delivered, and the generator's threads were saturated. So a backlog on disk is the likely cost, and not the size of a window.

@@ -27,3 +27,6 @@ ran through the upgrade from 0.4.1, and again after each upgrade.
 | Ordinary operations on the built-in store, once in three runs: "the hand-outs differ from the confirmations" | Probably the script's drain timeout of 90 s, at which it ended. It listed no task out of order, but its data was gone, so this is an inference. On busy CPUs, its three workers complete about half of what it enqueues, with 0.4.1 too. A traced run of the same seed delivered all 73,220 tasks in order, after a drain of 67 s. |
 | A retried `DeleteQueue` got `QueueDoesNotExist`, once in three runs | An earlier try of that call had finished the deletion. 0.4.1 has the same code, and the manual now says so. |
 | A store node could not bind its HTTP port, once in four runs | Another process held it, probably a test that had drawn the same port. |
+
+48,000 further seeds ran on 76e4acc6, from 5000001 on. Three failed, and the [known issues](../docs/known-issues.md#other) list them. Only the third was traced: its partition did not exist before the commit, so the checker did not exempt
+that commit as one that changes the settings. The checker is unchanged.

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.fenceq</groupId>
   <artifactId>fenceq-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.5.1</version>
   <packaging>pom</packaging>
   <name>fenceq</name>
   <description>A distributed task queue with per-key order and lease-fenced ownership.</description>

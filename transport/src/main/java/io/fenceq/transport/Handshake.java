@@ -23,7 +23,7 @@ public record Handshake(Purpose purpose, int channelIndex, long clusterId, Strin
     static final int MAGIC = 0x464e4351; // "FNCQ"
 
     /** Covers the frames of every purpose. WireFormatTest fails if an encoding changes while this value does not. */
-    public static final int WIRE_VERSION = 4;
+    public static final int WIRE_VERSION = 5;
 
     /** Returns whether both cluster IDs are known and differ. */
     boolean isOfAnotherCluster(long localClusterId) {

@@ -92,7 +92,7 @@ class ConnectionTest {
             output.writeShort(99);
             output.writeShort(0);
             String reply = new String(socket.getInputStream().readAllBytes(), UTF_8);
-            assertTrue(reply.contains("unsupported wire version 99, expected 4; stop all nodes"), reply);
+            assertTrue(reply.contains("unsupported wire version 99, expected 5; stop all nodes"), reply);
         }
     }
 

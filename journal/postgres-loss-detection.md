@@ -20,16 +20,12 @@ Every refusal was permanent, and only a backup and a restore into another databa
 
 ## The rule
 
-A witness (a broker's process or its state file) that misses a commit stores a verdict, under any URL. A server with a new identity needs one of two kinds of evidence:
+A witness (a broker's process or its state file) that misses a commit stores a verdict, under any URL. A server with a new identity also needs proof that it was synchronous: the replicated record says that every standby was.
+A backup and a standby that stopped long ago carry the same record, so it counts only if the deciding broker was writing at the end, or the server was running then and received its last WAL by streaming.
 
-1. Every broker that was writing when its history ended has found its last commit.
-2. The replicated record says that every standby was synchronous. A backup and a standby that stopped long ago carry the same record, so it counts only if the deciding broker was writing at the end,
-   or the server was running then and received its last WAL by streaming.
+Without that proof nothing is stored, so a broker that has kept running can still end the refusal. `store recover --store URL` ends any refusal in place, with the steps of a restore.
 
-Without evidence nothing is stored, so a late witness still ends the refusal. `store recover --store URL` ends any refusal in place, with the steps of a restore.
-
-The first kind needs a file that shows the last confirmed commit exactly, because an asynchronous standby typically lacks only the last few. So the file is now written before the confirmation, instead of
-on another thread, and has the machine's boot ID. After a power loss it is no longer exact, and suffices only if no standby was asynchronous.
+Release 0.5.0 also accepted a server on which every listed witness had found its last commit. [That lost tasks](bugs/postgresql/promotion-with-unlisted-witness.md), because the list comes from the server that is in doubt.
 
 A standby is a WAL receiver without a database that reports a replay position, which excludes subscribers, backups and archivers under any name. That needs `pg_read_all_stats`.
 The timeline now comes from the control file, because Amazon Aurora is reported to refuse the WAL functions. No test ran on Aurora; one revokes those functions.
@@ -38,10 +34,9 @@ The timeline now comes from the control file, because Amazon Aurora is reported 
 
 | Option | Why |
 |---|---|
-| Only the first kind of evidence | A failover would need an operator whenever a broker fails with the primary. |
-| The second kind only with a witness | It would close the second gap below, but a site that fails with all its brokers would need a recovery and a replay although its standby lost nothing. |
+| The proof only with a witness | It would close the second gap below, but a site that fails with all its brokers would need a recovery and a replay although its standby lost nothing. |
 | Confirm nothing once the synchronous standby is no longer awaited | It stops the cluster when an operator or a failover manager gives up a dead standby. |
-| Count only a witness that saw the server fail | It would close the third gap below, but refuse every promotion for which the brokers were stopped first, or were killed. |
+| Count only a witness that saw the server fail | A broker cannot tell a failed server from a cut link. |
 | Accept a dump whose witnesses confirm it | One table says nothing about a partial dump or a subscription that is still copying. |
 | A restore's marker at every unverified start | A reboot would invalidate all receipts, move IDs above 2^53 and start tasks at attempt 200,000,000. |
 | File times from `pg_stat_file`, or the server's address | `cp -a` and snapshots keep the times, and a standby can take over an address. |
@@ -51,13 +46,10 @@ The timeline now comes from the control file, because Amazon Aurora is reported 
 ## What no rule can detect
 
 Take two histories that are equal up to an instant T. In the first, the server and all brokers fail at T. In the second, brokers confirm further commits and vanish with their state directories, and
-the files of T replace the server. Every byte that a remaining broker can read is the same, so it gives both one verdict. Three forms of the first history must be accepted:
+the files of T replace the server. Every byte that a remaining broker can read is the same, so it gives both one verdict. Two forms of the first history must be accepted:
 
-- A crash, which equals an earlier copy of the files.
+- A crash, which equals an earlier copy of the files, or a standby that starts without `standby.signal`.
 - The failover to the only standby, which equals that to a cascading standby, or to one that was cut off and then no longer awaited.
-- A promotion that all witnesses confirm, which equals one in which they had stopped and a later broker is missing. 0.4.1 refused this form if the standby was asynchronous or had a `restore_command`,
-  and paid with the false refusals above. Its tests asserted both a refusal and, as an expected failure, an acceptance of equal files, which no rule satisfies.
-  Their successors assert what can be decided: a refusal without the listed witnesses, no reused epoch with them, and a refusal of running brokers too once the later one returns.
 
 Unless a running broker and all other witnesses confirm a restart or a synchronous failover, all epochs rise by the milliseconds since the last stored commit, so task IDs are not reused even then.
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Refuses a database that has lost confirmed writes, or may have. Thread safe.
  *
  * <p>Each new session looks for the last commit of its own {@link Witness} and those in the {@link WitnessFiles}, and stores a
- * {@link LossRecord} if one is missing. After a {@link ServerStart}, no session opens without evidence that the server has every
- * confirmed commit. A lack of evidence is not stored, because a witness can still arrive. See journal/postgres-loss-detection.md.
+ * {@link LossRecord} if one is missing. After a {@link ServerStart}, no session opens unless the server's identity shows that it has every
+ * confirmed commit. That refusal is not stored, because a client that has kept running can still prove the identity. See journal/postgres-loss-detection.md.
  */
 final class DataLossDetector implements Session.Check {
     /** After this time, a witness is assumed to have failed together with the server. */
@@ -34,7 +34,7 @@ final class DataLossDetector implements Session.Check {
 
     DataLossDetector(@Nullable WitnessFiles files) {
         this.files = files;
-        witness = new Witness(files == null ? commit -> {} : files::saveCommit);
+        witness = new Witness(files);
     }
 
     Witness getWitness() {
@@ -54,6 +54,7 @@ final class DataLossDetector implements Session.Check {
         if (!refusals.isEmpty()) throw refusals.get(0);
         Witness.Run run = readRun(session);
         witness.setRun(run);
+        witness.saveLastCommit();
         acceptedRun = run;
     }
 
@@ -106,18 +107,22 @@ final class DataLossDetector implements Session.Check {
             LossRecord.recordLoss(session, reason);
             return createLossRefusal(reason);
         }
-        int missingCount = start.countMissingWitnesses();
+        int missingCount = start.missingWitnessCount();
+        boolean isConfirmed = start.isConfirmedByIdentity(session);
         long firstSeenNanos = firstSeenNanosByStartTime.computeIfAbsent(start.startedAt(), unused -> System.nanoTime());
-        if (missingCount > 0 && System.nanoTime() - firstSeenNanos < WITNESS_TIMEOUT.toNanos()) {
-            return new SQLException("the server has restarted or changed, and " + missingCount
-                    + " of its clients have yet to check it for lost commits; waiting for at most "
-                    + WITNESS_TIMEOUT.toSeconds() + " s");
+        if (System.nanoTime() - firstSeenNanos < WITNESS_TIMEOUT.toNanos()) {
+            String suffix = "; waiting for at most " + WITNESS_TIMEOUT.toSeconds() + " s";
+            if (missingCount > 0) {
+                return new SQLException("the server has restarted or changed, and " + missingCount
+                        + " of its clients have yet to check it for lost commits" + suffix);
+            }
+            if (!isConfirmed && start.hasOnlySynchronousStandbys())
+                return new SQLException(
+                        "only a broker that has kept running can confirm this promoted server" + suffix);
         }
-        if (!start.isConfirmedByAllWitnesses() && !start.isConfirmedByIdentity(session)) {
+        if (!isConfirmed) {
             return createLossRefusal(
-                    "its server has been promoted or replaced, is not known to have been synchronous,"
-                            + " and only " + (start.witnessCount() - missingCount) + " of the " + start.witnessCount()
-                            + " brokers that last used it have found all their commits (start the others with their --state-dir)");
+                    "its server has been promoted or replaced, and is not known to have been synchronous");
         }
         if (missingCount > 0 || start.mayLackUnlistedWitness()) ServerStart.raiseEpochs(session);
         ServerStart.recordVerification(session);

@@ -100,7 +100,7 @@ public final class PostgresStore implements Store {
                 connection -> new Database(
                         Schema.checkDatabase(connection),
                         LossRecord::enableRecoveryWrites,
-                        new Witness(commit -> {}),
+                        new Witness(null),
                         null,
                         /* hasMembership= */ false));
     }

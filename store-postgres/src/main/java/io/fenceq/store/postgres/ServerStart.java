@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  * {@code fenceq.verified_start} and {@code fenceq.timeline} describe the last server that clients could use. All calls for
  * one instance belong in one transaction.
  *
- * @param witnessCount the clients that were writing when the database's history ended
- * @param verifiedCount those of them whose last known commit has been found since {@code startedAt}
- * @param exactlyVerifiedCount those of them for which that commit was {@link Witness.Commit#isExact exact}
+ * @param missingWitnessCount the clients that were writing when the database's history ended, and whose last known commit has
+ *     not been looked for since {@code startedAt}
  * @param isOwnWitnessListed whether the calling process is one of them
  * @param standbyCount the standbys that brokers had recorded when the history ended
  * @param hasAsynchronousStandby true unless brokers had recorded that every commit waited for each of them
@@ -25,9 +24,7 @@ import org.jspecify.annotations.Nullable;
 record ServerStart(
         OffsetDateTime startedAt,
         Change change,
-        int witnessCount,
-        int verifiedCount,
-        int exactlyVerifiedCount,
+        int missingWitnessCount,
         boolean isOwnWitnessListed,
         int standbyCount,
         boolean hasAsynchronousStandby) {
@@ -79,18 +76,16 @@ record ServerStart(
      * file that lacks more is outdated, and does not show that client's last commit.
      */
     private static final String RECORD_WITNESSES = """
-            UPDATE fenceq.witnesses w SET verified_start = pg_postmaster_start_time(),
-              is_verified_exactly = c.is_exact OR (w.is_verified_exactly AND w.verified_start = pg_postmaster_start_time())
-            FROM unnest(?::bigint[], ?::bigint[], ?::boolean[]) c(id, commit_number, is_exact)
+            UPDATE fenceq.witnesses w SET verified_start = pg_postmaster_start_time()
+            FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
             WHERE w.id = c.id AND (w.commit_number <= c.commit_number + 2 OR c.id = ?) RETURNING w.id""";
 
     private static final String READ_EVIDENCE = """
             SELECT pg_postmaster_start_time() AS started_at, %s AS change, w.*, t.standby_count,
               (t.standby_count = t.synchronous_standby_count) IS NOT TRUE AS has_asynchronous_standby
             FROM fenceq.timeline t, (
-              SELECT count(*) AS witness_count, count(*) FILTER (WHERE id = ?) > 0 AS is_own_witness_listed,
-                count(*) FILTER (WHERE verified_start = pg_postmaster_start_time()) AS verified_count,
-                count(*) FILTER (WHERE verified_start = pg_postmaster_start_time() AND is_verified_exactly) AS exact_count
+              SELECT count(*) FILTER (WHERE id = ?) > 0 AS is_own_witness_listed,
+                count(*) FILTER (WHERE verified_start IS DISTINCT FROM pg_postmaster_start_time()) AS missing_witness_count
               FROM fenceq.witnesses
               WHERE committed_at > (SELECT max(committed_at) FROM fenceq.witnesses) - interval '%s s') w""".formatted(CHANGE, LIVENESS_WINDOW.toSeconds());
 
@@ -139,9 +134,7 @@ record ServerStart(
     static @Nullable ServerStart recordWitnesses(Session session, List<Witness.Commit> commits, long ownWitnessId)
             throws SQLException {
         if (session.queryRow("SELECT " + CHANGE + " IS NULL", row -> row.getBoolean(1))) return null;
-        var columns = new Columns(long.class, long.class, boolean.class);
-        for (Witness.Commit commit : commits) columns.addRow(commit.witnessId(), commit.number(), commit.isExact());
-        List<Object> parameters = new ArrayList<>(List.of(Columns.toParameters(columns)));
+        List<Object> parameters = new ArrayList<>(List.of(Columns.toParameters(Witness.toColumns(commits))));
         parameters.add(ownWitnessId);
         session.executeQuery(RECORD_WITNESSES, row -> {}, parameters.toArray());
         return session.queryRow(READ_EVIDENCE, ServerStart::readEvidence, ownWitnessId);
@@ -161,29 +154,18 @@ record ServerStart(
         return new ServerStart(
                 row.getObject("started_at", OffsetDateTime.class),
                 Change.valueOf(row.getString("change")),
-                row.getInt("witness_count"),
-                row.getInt("verified_count"),
-                row.getInt("exact_count"),
+                row.getInt("missing_witness_count"),
                 row.getBoolean("is_own_witness_listed"),
                 row.getInt("standby_count"),
                 row.getBoolean("has_asynchronous_standby"));
     }
 
-    /** An asynchronous standby can lack just the last commit, which only an exact witness reveals. */
-    int countMissingWitnesses() {
-        return witnessCount
-                - (change != Change.RESTART && hasAsynchronousStandby ? exactlyVerifiedCount : verifiedCount);
-    }
-
-    /** The first kind of evidence. */
-    boolean isConfirmedByAllWitnesses() {
-        return witnessCount > 0 && countMissingWitnesses() == 0;
-    }
-
     /**
-     * The second kind of evidence: this is the same server, or every server that it can be had each commit. The record of the
-     * standbys is also in every backup and in a standby that stopped long ago. It therefore counts only if the calling
-     * process or the server itself was running when the history ended.
+     * Returns whether this is the same server, or every server that it can be had each commit. The record of the standbys is
+     * also in every backup and in a standby that stopped long ago. It therefore counts only if the calling process or the
+     * server itself was running when the history ended.
+     *
+     * <p>Witnesses can only object: a server that lacks a client's commits can also lack that client's row.
      */
     boolean isConfirmedByIdentity(Session session) throws SQLException {
         return switch (change) {
@@ -201,7 +183,7 @@ record ServerStart(
         return !isOwnWitnessListed || !(change == Change.RESTART || hasOnlySynchronousStandbys());
     }
 
-    private boolean hasOnlySynchronousStandbys() {
+    boolean hasOnlySynchronousStandbys() {
         return standbyCount > 0 && !hasAsynchronousStandby;
     }
 }

@@ -4,7 +4,7 @@ import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers one client's write statements. Each stores its number in the client's row of {@code fenceq.witnesses}, which no
@@ -38,21 +38,18 @@ final class Witness {
      */
     record Run(long recoveryMicros, long verificationMicros) {}
 
-    /**
-     * @param number 0 for a client without a commit
-     * @param isExact whether the client is known to have confirmed no later commit
-     */
-    record Commit(long witnessId, long number, Run run, boolean isExact) {}
+    /** {@code number} is 0 for a client without a commit. */
+    record Commit(long witnessId, long number, Run run) {}
 
     private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-    private final Consumer<Commit> commitListener;
+    private final @Nullable WitnessFiles files;
     private volatile Run run = new Run(0, 0);
-    private volatile Commit lastCommit = new Commit(id, 0, run, true);
+    private volatile Commit lastCommit = new Commit(id, 0, run);
     // The writer's thread only.
     private Commit sentCommit = lastCommit;
 
-    Witness(Consumer<Commit> commitListener) {
-        this.commitListener = commitListener;
+    Witness(@Nullable WitnessFiles files) {
+        this.files = files;
     }
 
     /** Returns those of {@code commits} that the database lacks. They must have been confirmed before this call. */
@@ -72,14 +69,21 @@ final class Witness {
 
     /** Returns the parameters of the next {@link #RECORD_COMMIT}. */
     Columns startCommit() {
-        sentCommit = new Commit(id, sentCommit.number() + 1, run, true);
+        sentCommit = new Commit(id, sentCommit.number() + 1, run);
         return toColumns(List.of(sentCommit));
     }
 
-    /** The last started commit has succeeded, also on the synchronous standbys. Call before its results are delivered. */
-    void confirmCommit() {
+    /**
+     * The last started commit has succeeded, also on the synchronous standbys. Deliver its results only if this call returns.
+     */
+    void confirmCommit() throws SQLException {
         lastCommit = sentCommit;
-        commitListener.accept(getLastCommit());
+        saveLastCommit();
+    }
+
+    /** Throws if the state directory is not writable. Thread safe. */
+    void saveLastCommit() throws SQLException {
+        if (files != null) files.saveCommit(lastCommit);
     }
 
     /** Thread safe. */
@@ -87,7 +91,7 @@ final class Witness {
         return lastCommit;
     }
 
-    private static Columns toColumns(List<Commit> commits) {
+    static Columns toColumns(List<Commit> commits) {
         var columns = new Columns(long.class, long.class);
         for (Commit commit : commits) columns.addRow(commit.witnessId(), commit.number());
         return columns;

@@ -1,6 +1,5 @@
 package io.fenceq.store.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -17,12 +16,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,18 +29,14 @@ import org.slf4j.LoggerFactory;
  * Keeps the last commit of each {@link Witness} of one cluster on the broker's machine, where it outlasts both the process
  * and a rollback of the database. A missing, outdated or damaged file only weakens the detection of a loss. Thread safe.
  *
- * <p>A commit is written before it is confirmed, and synced once per second. A file is therefore exact until the machine's
- * next boot, or permanently once its client has closed it.
+ * <p>A commit is written before it is confirmed, and synced once per second. While either fails, the client confirms nothing.
  *
- * <p>A file has the format version, the witness ID, the commit number, the two times of its {@link Witness.Run}, a hash of the
- * boot ID or {@link #CLOSED}, and a CRC-32C. Version 1 has the version, 4 unused bytes, the ID, the number, the verification time
- * and the CRC.
+ * <p>A file has the format version, the witness ID, the commit number, the two times of its {@link Witness.Run}, 8 unused bytes
+ * and a CRC-32C. Version 1 has the version, 4 unused bytes, the ID, the number, the verification time and the CRC.
  */
 final class WitnessFiles implements AutoCloseable {
     private static final int FORMAT_VERSION = 2;
     private static final int FILE_BYTES = 2 * Integer.BYTES + 5 * Long.BYTES;
-    private static final long CLOSED = 0;
-    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
     private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     /** Exceeds {@link ServerStart#LIVENESS_WINDOW}, so no server start waits for the witness of a deleted file. */
@@ -52,7 +45,6 @@ final class WitnessFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessFiles.class);
 
     private final Path directory;
-    private final long bootHash;
     /** A slow fsync delays no commit. */
     private final ExecutorService syncThread = new ThreadPoolExecutor(
             1,
@@ -66,7 +58,7 @@ final class WitnessFiles implements AutoCloseable {
                     .build(),
             new ThreadPoolExecutor.DiscardOldestPolicy());
 
-    private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
+    private volatile boolean hasSyncFailed;
     // Guarded by this.
     private Witness.@Nullable Commit savedCommit;
     private long nextSyncNanos = System.nanoTime();
@@ -74,12 +66,7 @@ final class WitnessFiles implements AutoCloseable {
     private boolean hasDeletedOldFiles;
 
     WitnessFiles(Path stateDirectory, long clusterId) {
-        this(stateDirectory, clusterId, readBootId());
-    }
-
-    WitnessFiles(Path stateDirectory, long clusterId, String bootId) {
         directory = stateDirectory.resolve("postgres-" + clusterId);
-        bootHash = Hashing.sha256().hashString(bootId, UTF_8).asLong();
     }
 
     Path getFile(Witness.Commit commit) {
@@ -99,98 +86,92 @@ final class WitnessFiles implements AutoCloseable {
         return commits;
     }
 
-    /** Has no effect after {@link #close}, when the client confirms no further commit. */
-    synchronized void saveCommit(Witness.Commit commit) {
+    /**
+     * Writes the later of {@code commit} and the previous one, or throws a refusal. Has no effect after {@link #close}, when the
+     * client confirms no further commit.
+     */
+    synchronized void saveCommit(Witness.Commit commit) throws SQLException {
         if (syncThread.isShutdown()) return;
-        savedCommit = commit;
-        writeFile(commit, bootHash, /* isSyncDue= */ System.nanoTime() - nextSyncNanos >= 0);
+        Witness.Commit latest = savedCommit != null && savedCommit.number() > commit.number() ? savedCommit : commit;
+        savedCommit = latest;
+        try {
+            writeFile(latest);
+            if (hasSyncFailed) syncFile(latest);
+        } catch (IOException e) {
+            throw Schema.createRefusal(
+                    "cannot write to --state-dir, without which this broker confirms no write: " + e);
+        }
+        if (System.nanoTime() - nextSyncNanos < 0) return;
+        nextSyncNanos = System.nanoTime() + SYNC_INTERVAL.toNanos();
+        scheduleSync(latest);
     }
 
     @Override
     public void close() {
         synchronized (this) {
             if (syncThread.isShutdown()) return;
-            if (savedCommit != null) writeFile(savedCommit, CLOSED, /* isSyncDue= */ true);
+            if (savedCommit != null) scheduleSync(savedCommit);
             syncThread.shutdown();
         }
         if (!Uninterruptibles.awaitTerminationUninterruptibly(syncThread, CLOSE_TIMEOUT))
             LOG.warn("The last write to {} has not finished", directory);
     }
 
-    /** Without a boot ID, only a closed file is exact. */
-    private static String readBootId() {
-        try {
-            return Files.readString(BOOT_ID_FILE);
-        } catch (IOException notLinux) {
-            return UUID.randomUUID().toString();
-        }
-    }
-
-    private Witness.Commit decodeCommit(Path file, ByteBuffer content) throws IOException {
+    private static Witness.Commit decodeCommit(Path file, ByteBuffer content) throws IOException {
         int version = content.getInt();
         if (version == 1) {
             content.getInt();
-            return new Witness.Commit(
-                    content.getLong(), content.getLong(), new Witness.Run(0, content.getLong()), /* isExact= */ false);
+            return new Witness.Commit(content.getLong(), content.getLong(), new Witness.Run(0, content.getLong()));
         }
         if (version != FORMAT_VERSION) throw new IOException(file + " has the unknown version " + version);
-        long witnessId = content.getLong();
-        long number = content.getLong();
-        var run = new Witness.Run(content.getLong(), content.getLong());
-        long writerBootHash = content.getLong();
-        return new Witness.Commit(witnessId, number, run, writerBootHash == CLOSED || writerBootHash == bootHash);
+        return new Witness.Commit(
+                content.getLong(), content.getLong(), new Witness.Run(content.getLong(), content.getLong()));
     }
 
-    private void writeFile(Witness.Commit commit, long writerBootHash, boolean isSyncDue) {
+    private void writeFile(Witness.Commit commit) throws IOException {
         ByteBuffer content = ByteBuffer.allocate(FILE_BYTES)
                 .putInt(FORMAT_VERSION)
                 .putLong(commit.witnessId())
                 .putLong(commit.number())
                 .putLong(commit.run().recoveryMicros())
                 .putLong(commit.run().verificationMicros())
-                .putLong(writerBootHash);
+                .putLong(0);
         content.putInt(computeChecksum(content.array()));
-        Path file = getFile(commit);
-        try {
-            if (isSyncDue) {
-                nextSyncNanos = System.nanoTime() + SYNC_INTERVAL.toNanos();
-                Files.createDirectories(directory);
-            }
-            Files.write(file, content.array(), CREATE, WRITE);
-            if (isSyncDue) syncThread.execute(() -> syncFile(file));
-        } catch (IOException e) {
-            // The earlier content would pass for exact.
-            var unused = file.toFile().delete();
-            logFailure(e);
-        }
+        if (!Files.isDirectory(directory)) Files.createDirectories(directory);
+        Files.write(getFile(commit), content.array(), CREATE, WRITE);
     }
 
-    private void syncFile(Path file) {
-        try {
-            for (Path path : List.of(file, directory)) {
-                try (FileChannel channel = FileChannel.open(path)) {
-                    channel.force(false);
-                }
+    private void scheduleSync(Witness.Commit commit) {
+        syncThread.execute(() -> {
+            try {
+                syncFile(commit);
+                if (commit.number() > 0 && !hasDeletedOldFiles) deleteOldFiles();
+            } catch (IOException e) {
+                // The next call of saveCommit reports it.
+                hasSyncFailed = true;
             }
-            if (!hasDeletedOldFiles) deleteOldFiles();
-            hasDeletedOldFiles = true;
-        } catch (IOException e) {
-            logFailure(e);
-        }
+        });
     }
 
-    private void logFailure(IOException failure) {
-        if (hasLoggedFailure.getAndSet(true)) return;
-        LOG.warn(
-                "Cannot write to --state-dir, so after a restart this broker may not detect that the database has lost commits: {}",
-                failure.toString());
+    private void syncFile(Witness.Commit commit) throws IOException {
+        for (Path path : List.of(getFile(commit), directory, directory.resolve(".."))) {
+            try (FileChannel channel = FileChannel.open(path)) {
+                channel.force(false);
+            }
+        }
+        hasSyncFailed = false;
     }
 
     /** This client has found their commits in the database, so a database that has its own commit has those too. */
-    private void deleteOldFiles() throws IOException {
-        for (Path file : listFiles()) {
-            long modifiedMillis = file.toFile().lastModified();
-            if (modifiedMillis < System.currentTimeMillis() - RETENTION.toMillis()) Files.deleteIfExists(file);
+    private void deleteOldFiles() {
+        hasDeletedOldFiles = true;
+        try {
+            for (Path file : listFiles()) {
+                long modifiedMillis = file.toFile().lastModified();
+                if (modifiedMillis < System.currentTimeMillis() - RETENTION.toMillis()) Files.deleteIfExists(file);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the old files of --state-dir: {}", e.toString());
         }
     }
 

@@ -5,7 +5,6 @@ import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
 import static io.fenceq.store.postgres.PostgresStoreTest.writeOnce;
 import static io.fenceq.store.postgres.StoreClients.assertTakesOverAndCommits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -92,10 +91,10 @@ class DataLossDetectorTest {
         }
     }
 
-    /** After a crash, or without primary_conninfo, the server has the settings and state of an archive recovery. */
+    /** After a crash, or without primary_conninfo, the server has the settings and state of an archive recovery, so it is not proven synchronous. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void acceptsPromotedStandbyWithRestoreCommandAfterCrashOrReconfiguration(boolean isCrash) throws Exception {
+    void refusesPromotedStandbyWithRestoreCommandAfterCrashOrReconfiguration(boolean isCrash) throws Exception {
         setSynchronousStandby("first");
         store.close();
         standby.changeSetting("restore_command", "false");
@@ -109,7 +108,7 @@ class DataLossDetectorTest {
         }
         standby.restart();
 
-        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
+        clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
     }
 
     @Test
@@ -136,8 +135,9 @@ class DataLossDetectorTest {
         assertRefused(getUrl(), "lost confirmed writes");
     }
 
+    /** The current one would look the same if a later client had committed only on the other. */
     @Test
-    void refusesLaggingQuorumStandbyAndAcceptsCurrentOne() throws Exception {
+    void refusesLaggingAndCurrentQuorumStandby() throws Exception {
         try (var current = new LocalPostgres()) {
             current.startAsStandby(primary, "second");
             primary.changeSetting("synchronous_standby_names", "ANY 1 (\"first\", second)");
@@ -149,7 +149,7 @@ class DataLossDetectorTest {
             current.promote();
 
             clients.assertRefused(getUrl(), stateDirectory, "lacks commits that a broker has seen");
-            assertTakesOverAndCommits(connectClient(current.getUrl("postgres"), stateDirectory), 3);
+            clients.assertRefused(current.getUrl("postgres"), stateDirectory, NO_EVIDENCE);
         }
     }
 
@@ -255,14 +255,33 @@ class DataLossDetectorTest {
         assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "next")));
     }
 
-    /** A standby that has not tried to stream since its start has the state of an archive recovery. */
+    /** {@link #store} finds its last commit on the standby, and cannot know of the other client. */
     @Test
-    void acceptsSynchronousStandbyThatWasDetachedBeforePromotion() throws Exception {
+    void refusesDetachedStandbyThatAllListedWitnessesAccept() throws Exception {
         detachSynchronousStandby();
+        primary.changeSetting("synchronous_standby_names", "");
+        try (BlockingStore unlistedClient = connectClient(getUrl() + "&acceptAsynchronousStandbys=true")) {
+            assertTakesOverAndCommits(unlistedClient, 2);
+        }
         store.close();
         promoteStandby(standby);
 
-        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
+        clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
+    }
+
+    /** {@link #store} is idle as a paused broker is, so it finds its last commit on the standby. */
+    @Test
+    void refusesAsynchronousPromotionThatAllListedWitnessesAccept() throws Exception {
+        standby.kill();
+        try (BlockingStore unlistedClient = connectClient(getUrl() + "&acceptAsynchronousStandbys=true")) {
+            assertTakesOverAndCommits(unlistedClient, 2);
+        }
+        promoteStandby(standby);
+
+        assertRefused(getUrl(), NO_EVIDENCE);
+        assertEquals(
+                WriteResult.UNKNOWN,
+                writeOnce(store, createCommit(2, "refused")).join());
     }
 
     @Test
@@ -275,16 +294,22 @@ class DataLossDetectorTest {
         clients.assertRefused(getUrl(), stateDirectory, "lacks commits that a broker has seen");
     }
 
-    @Test
-    void acceptsPrimaryThatRestartedInStandbyMode() throws Exception {
+    /** Without a record of only synchronous standbys, this equals an earlier copy that has started in standby mode. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsPrimaryThatRestartedInStandbyModeOnlyIfItsStandbyWasSynchronous(boolean isSynchronous)
+            throws Exception {
+        if (isSynchronous) setSynchronousStandby("first");
         restartPrimaryInStandbyMode();
+        primary.changeSetting("synchronous_standby_names", "");
 
-        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
+        if (isSynchronous) assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "next")));
+        else clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
     }
 
     /** Both standbys have the same name, and the promoted one has no primary_conninfo. */
     @Test
-    void refusesAsynchronousOneOfTwoStandbysAndAcceptsOther() throws Exception {
+    void refusesBothStandbysIfOneWasAsynchronous() throws Exception {
         try (var other = new LocalPostgres()) {
             setSynchronousStandby("first");
             other.startAsStandby(primary, "first");
@@ -300,21 +325,18 @@ class DataLossDetectorTest {
 
             assertRefused(other.getUrl("postgres"), NO_EVIDENCE);
             standby.promote();
-            assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 3);
+            clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
         }
     }
 
     @Test
-    void acceptsCurrentAsynchronousStandbyOnceWitnessArrivesAndEndsTenures() throws Exception {
+    void refusesCurrentAsynchronousStandbyDespiteWitness() throws Exception {
         waitForRecord(1, 0);
         store.close();
         primary.kill();
         standby.promote();
 
-        assertRefused(getUrl(), "only 0 of the 1 brokers");
-        BlockingStore client = connectClient(getUrl(), stateDirectory);
-        assertInstanceOf(WriteResult.Fenced.class, client.write(createCommit(2, "fenced")));
-        assertTakesOverAndCommits(client, 2);
+        clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
     }
 
     @Test
@@ -326,28 +348,21 @@ class DataLossDetectorTest {
         primary.kill();
         standby.promote();
 
-        clients.assertRefused(getUrl(), stateDirectory, "only 1 of the 2 brokers");
+        clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
     }
 
-    /**
-     * Without the later client's state directory, the servers and all other files equal those of {@link
-     * #acceptsSynchronousStandbyThatWasDetachedBeforePromotion} or {@link
-     * #acceptsCurrentAsynchronousStandbyOnceWitnessArrivesAndEndsTenures}.
-     */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void reusesNoEpochOfUnlistedWitnessAndRefusesStandbyWhenItReturns(
-            boolean wasSynchronous, @TempDir Path laterStateDirectory) throws Exception {
-        if (wasSynchronous) detachSynchronousStandby();
-        else standby.kill();
-        primary.changeSetting("synchronous_standby_names", "");
+    /** The standby is cut off with {@link #store}, and so looks like one whose primary has failed. */
+    @Test
+    void reusesNoEpochOfUnlistedWitnessAndRefusesStandbyWhenItReturns(@TempDir Path laterStateDirectory)
+            throws Exception {
+        cutOffSynchronousStandby();
         long lostEpoch;
-        try (BlockingStore laterClient =
-                connectClient(getUrl() + "&acceptAsynchronousStandbys=true", laterStateDirectory)) {
+        try (BlockingStore laterClient = connectClient(getUrl(), laterStateDirectory)) {
             lostEpoch = assertTakesOverAndCommits(laterClient, 2);
         }
         store.close();
-        promoteStandby(standby);
+        primary.kill();
+        standby.promote();
 
         BlockingStore client = connectClient(getUrl(), stateDirectory);
         assertTrue(assertTakesOverAndCommits(client, 2) > lostEpoch);
@@ -355,22 +370,6 @@ class DataLossDetectorTest {
         assertEquals(
                 WriteResult.UNKNOWN,
                 writeOnce(client, createCommit(3, "refused")).join());
-    }
-
-    /** After a power loss, the file can lack confirmed commits, and so agree with a standby that lacks them too. */
-    @Test
-    void refusesAsynchronousStandbyWhoseWitnessIsFromEarlierBoot(@TempDir Path rebootedDirectory) throws Exception {
-        waitForRecord(1, 0);
-        long clusterId = store.callOnStoreThread(Store::getLayout).clusterId();
-        store.close();
-        primary.kill();
-        standby.promote();
-        try (var files = new WitnessFiles(stateDirectory, clusterId);
-                var unclosedFiles = new WitnessFiles(rebootedDirectory, clusterId, "earlier boot")) {
-            files.readCommits().forEach(unclosedFiles::saveCommit);
-
-            clients.assertRefused(getUrl(), rebootedDirectory, NO_EVIDENCE);
-        }
     }
 
     @ParameterizedTest
@@ -410,11 +409,18 @@ class DataLossDetectorTest {
         assertRefused(getUrl(), NO_EVIDENCE);
     }
 
-    @Test
-    void refusesArchiveRecoveryDespiteOutdatedStateFile() throws Exception {
-        executeSql(primary, "UPDATE fenceq.witnesses SET commit_number = commit_number + 20");
-        detachSynchronousStandby();
-        store.close();
+    /** The state file either lags behind the database, or was backed up at the end of the archived WAL. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesArchiveRecoveryDespiteRestoredStateFile(boolean isAtEndOfSegment) throws Exception {
+        if (isAtEndOfSegment) {
+            stopPrimaryAtEndOfSegment();
+            standby.kill();
+        } else {
+            executeSql(primary, "UPDATE fenceq.witnesses SET commit_number = commit_number + 20");
+            detachSynchronousStandby();
+            store.close();
+        }
         promoteStandby(standby);
 
         clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
@@ -460,11 +466,7 @@ class DataLossDetectorTest {
     /** The promoted server equals that of {@link #acceptsOnlySynchronousStandbyWithoutAnyWitness}. */
     @Test
     void refusesRunningStandbyThatWasCutOffAndNoLongerAwaitedWithoutAnyWitness() throws Exception {
-        setSynchronousStandby("first");
-        store.write(WriteOperation.createLeaseProbe(0));
-        standby.changeSetting("primary_conninfo", "");
-        standby.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_wal_receiver");
-        primary.changeSetting("synchronous_standby_names", "");
+        cutOffSynchronousStandby();
         assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "lost")));
         store.close();
         primary.kill();
@@ -487,16 +489,15 @@ class DataLossDetectorTest {
 
     @Test
     void recordsLossAfterAnotherClientHasReusedSequence() throws Exception {
-        setSynchronousStandby("first");
-        store.close();
         // Only the primary lets this role connect, until the other client has written.
         executeSql(primary, "CREATE ROLE delayed SUPERUSER");
-        standby.kill();
-        primary.changeSetting("synchronous_standby_names", "");
+        cutOffSynchronousStandby();
+        store.close();
         executeSql(primary, "ALTER ROLE delayed LOGIN");
         connectClient(getUrl() + "&user=delayed&acceptAsynchronousStandbys=true")
                 .write(createCommit(2, "lost"));
-        promoteStandby(standby);
+        primary.kill();
+        standby.promote();
         assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
 
         executeSql(standby, "ALTER ROLE delayed LOGIN");
@@ -524,6 +525,15 @@ class DataLossDetectorTest {
                 primary.getDataDirectory().resolve("standby.signal"));
         primary.restart();
         primary.promote();
+    }
+
+    /** The standby keeps running, and the primary no longer waits for it. */
+    private void cutOffSynchronousStandby() throws Exception {
+        setSynchronousStandby("first");
+        store.write(WriteOperation.createLeaseProbe(0));
+        standby.changeSetting("primary_conninfo", "");
+        standby.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_wal_receiver");
+        primary.changeSetting("synchronous_standby_names", "");
     }
 
     private void detachSynchronousStandby() throws Exception {

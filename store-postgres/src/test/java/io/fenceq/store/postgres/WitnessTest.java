@@ -3,6 +3,7 @@ package io.fenceq.store.postgres;
 import static io.fenceq.store.postgres.DataLossDetectorTest.executeSql;
 import static io.fenceq.store.postgres.PostgresStoreTest.ACQUIRE;
 import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
+import static io.fenceq.store.postgres.PostgresStoreTest.writeOnce;
 import static io.fenceq.store.postgres.StoreClients.assertTakesOverAndCommits;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -22,10 +23,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +158,7 @@ class WitnessTest {
     }
 
     @Test
-    void ignoresDamagedFileAndUnusableStateDirectory() throws Exception {
+    void ignoresDamagedFileAndRefusesUnusableStateDirectory() throws Exception {
         store.close();
         Path file;
         try (Stream<Path> paths = Files.walk(stateDirectory)) {
@@ -168,7 +169,42 @@ class WitnessTest {
         Files.write(file, content);
 
         assertTakesOverAndCommits(clients.connectClient(url, stateDirectory), 1);
-        assertTakesOverAndCommits(clients.connectClient(url, file), 2);
+        clients.assertRefused(url, file, "cannot write to --state-dir");
+    }
+
+    @Test
+    void confirmsNoCommitWhileStateDirectoryIsUnwritable() throws Exception {
+        Path directory = stateDirectory.resolve(
+                "postgres-" + store.callOnStoreThread(Store::getLayout).clusterId());
+        Files.move(directory, stateDirectory.resolve("moved"));
+        Files.createFile(directory);
+
+        assertEquals(
+                WriteResult.UNKNOWN,
+                writeOnce(store, createCommit(1, "delayed")).join());
+        assertEquals(
+                WriteResult.UNKNOWN,
+                writeOnce(store, createCommit(1, "delayed")).join());
+
+        Files.delete(directory);
+        assertEquals(new WriteResult.Committed(1), store.write(createCommit(1, "delayed")));
+    }
+
+    /** Until its first commit, a client's own file shows nothing about earlier clients. */
+    @Test
+    void keepsOldFilesUntilFirstCommit() throws Exception {
+        var oldCommit = new Witness.Commit(7, 3, new Witness.Run(1, 2));
+        try (var files = new WitnessFiles(stateDirectory, 1)) {
+            files.saveCommit(oldCommit);
+        }
+        for (int commitNumber = 0; commitNumber <= 1; commitNumber++) {
+            Path file = stateDirectory.resolve("postgres-1/7");
+            Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+            try (var files = new WitnessFiles(stateDirectory, 1)) {
+                files.saveCommit(new Witness.Commit(8, commitNumber, new Witness.Run(1, 2)));
+            }
+            assertEquals(commitNumber == 0, Files.exists(file));
+        }
     }
 
     @Test
@@ -294,25 +330,18 @@ class WitnessTest {
         clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits");
     }
 
-    /** Without the later client's state directory, this equals a primary that has restarted in standby mode. */
-    @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void refusesEarlierCopyOfPrimaryThatStartedInStandbyMode(boolean isWitnessLate, @TempDir Path laterStateDirectory)
-            throws Exception {
+    /** The copy and {@link #stateDirectory} are the same as if the primary had failed and restarted in standby mode. */
+    @Test
+    void refusesEarlierCopyOfPrimaryThatStartedInStandbyMode(@TempDir Path laterStateDirectory) throws Exception {
         store.close();
         copy.copyBaseBackup(server, "pg_basebackup");
         // Removes primary_conninfo.
         Files.writeString(copy.getDataDirectory().resolve("postgresql.auto.conf"), "");
-        long lostEpoch;
-        try (BlockingStore laterClient = clients.connectClient(url, laterStateDirectory)) {
-            lostEpoch = assertTakesOverAndCommits(laterClient, 1);
-        }
+        commitWithNewClient(url, laterStateDirectory, 1);
         replaceServerWithCopy();
         copy.promote();
 
-        clients.assertRefused(url, null, "is not known to have been synchronous");
-        if (isWitnessLate)
-            assertTrue(assertTakesOverAndCommits(clients.connectClient(url, stateDirectory), 1) > lostEpoch);
+        clients.assertRefused(url, stateDirectory, "is not known to have been synchronous");
         clients.assertRefused(url, laterStateDirectory, "lacks commits that a broker has seen");
         clients.assertRefused(url, stateDirectory, "lacks commits that a broker has seen");
     }
@@ -433,20 +462,6 @@ class WitnessTest {
                 clients.connectClient(url, stateDirectory).write(createCommit(1, "kept")));
         clients.assertRefused(url, previousStateDirectory, "lacks commits");
         assertEquals(expectedMillis, readEndOfHistoryMillis());
-    }
-
-    @Test
-    void treatsUnclosedFileAsExactOnlyUntilNextBoot() throws Exception {
-        var commit = new Witness.Commit(7, 3, new Witness.Run(1, 2), true);
-        try (var rebooted = new WitnessFiles(stateDirectory, 1, "second boot");
-                var sameBoot = new WitnessFiles(stateDirectory, 1, "first boot")) {
-            try (var files = new WitnessFiles(stateDirectory, 1, "first boot")) {
-                files.saveCommit(commit);
-                assertEquals(List.of(commit), sameBoot.readCommits());
-                assertFalse(rebooted.readCommits().get(0).isExact());
-            }
-            assertEquals(List.of(commit), rebooted.readCommits());
-        }
     }
 
     /** Makes one commit. */

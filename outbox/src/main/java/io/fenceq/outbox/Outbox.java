@@ -18,6 +18,7 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -43,6 +44,11 @@ public final class Outbox {
             INSERT INTO fenceq_outbox (queue, ordering_key, task_key, payload, options)
             SELECT ?, * FROM unnest(?::text[], ?::text[], ?::bytea[], ?::bytea[])""";
 
+    /** Above READ COMMITTED, the transaction's snapshot lacks tables that were created while it waited for the lock. */
+    private static final String FIND_SCHEMA = """
+            SELECT to_regclass(quote_ident(current_schema()) || '.fenceq_outbox_state') IS NOT NULL AS is_created,
+              EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = (current_schema(), 'fenceq_outbox_state')) AS is_in_snapshot""";
+
     private static final String CHECK_REPLAY =
             "SELECT pg_try_advisory_xact_lock(%s), expired_through FROM fenceq_outbox_state".formatted(RELAY_LOCK);
 
@@ -62,12 +68,12 @@ public final class Outbox {
         var unused = runInTransaction(connection, () -> {
             try (Statement statement = connection.createStatement()) {
                 statement.execute("SELECT pg_advisory_xact_lock(1718709858, 0)");
-                try (ResultSet table = statement.executeQuery(
-                        "SELECT FROM pg_tables WHERE (schemaname, tablename) = (current_schema(), 'fenceq_outbox_state')")) {
-                    if (!table.next()) statement.execute(readSchema());
+                try (ResultSet schema = statement.executeQuery(FIND_SCHEMA)) {
+                    schema.next();
+                    if (schema.getBoolean("is_in_snapshot")) checkSchema(connection);
+                    else if (!schema.getBoolean("is_created")) statement.execute(readSchema());
                 }
             }
-            checkSchema(connection);
             return true;
         });
     }
@@ -143,17 +149,24 @@ public final class Outbox {
         }
     }
 
+    /** Sets two array parameters: the ordering keys and the task keys. */
+    static void setKeyParameters(PreparedStatement statement, int firstIndex, Collection<EnqueueTaskRequest> rows)
+            throws SQLException {
+        statement.setObject(
+                firstIndex,
+                rows.stream()
+                        .map(row -> row.hasOrderingKey() ? row.getOrderingKey() : null)
+                        .toArray(String[]::new));
+        statement.setObject(
+                firstIndex + 1,
+                rows.stream().map(EnqueueTaskRequest::getTaskKey).toArray(String[]::new));
+    }
+
     private static void insertRows(Connection transaction, String queue, List<EnqueueTaskRequest> rows)
             throws SQLException {
         try (PreparedStatement insert = transaction.prepareStatement(INSERT_ROWS)) {
             insert.setString(1, queue);
-            insert.setObject(
-                    2,
-                    rows.stream()
-                            .map(row -> row.hasOrderingKey() ? row.getOrderingKey() : null)
-                            .toArray(String[]::new));
-            insert.setObject(
-                    3, rows.stream().map(EnqueueTaskRequest::getTaskKey).toArray(String[]::new));
+            setKeyParameters(insert, 2, rows);
             insert.setObject(4, toByteArrays(rows, row -> row.getPayload().toByteArray()));
             insert.setObject(5, toByteArrays(rows, Outbox::encodeOptions));
             insert.executeUpdate();

@@ -1,10 +1,8 @@
 package io.fenceq.outbox;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.client.ClientOptions;
 import io.fenceq.client.FenceqClient;
@@ -14,11 +12,9 @@ import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -32,14 +28,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It visits the keys in turn, and sends one batch of each key's oldest rows, so a busy or failing key delays no other.
  * Invariant: a key has at most one batch in flight, which starts at its oldest unconfirmed row. The client keeps the order within
- * the batch, and the task keys remove the duplicates after a crash or from a replaced relay. See journal/outbox.md.
+ * the batch, and the task keys remove the duplicates after a crash or from a replaced relay.
+ *
+ * <p>A result is recorded only on the connection that read its row: after a failover, the database can have given that row's ID to
+ * another task. See journal/outbox.md.
  */
 public final class OutboxRelay implements AutoCloseable {
     /** The default retention of task keys, beyond which a replay could create a task again. */
     public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
 
-    private static final int MAX_PENDING_ROWS = 20_000;
-    private static final long MAX_PENDING_BYTES = 32 << 20;
     private static final long MAX_BATCH_BYTES = 2 << 20;
     private static final int MAX_EXPIRED_ROWS = 5_000;
     private static final long POLL_INTERVAL_MILLIS = 20;
@@ -53,17 +50,17 @@ public final class OutboxRelay implements AutoCloseable {
 
     private record Enqueue(Row row, EnqueueTaskRequest request, CompletableFuture<?> result) {}
 
+    private record Batch(RelaySession session, String relayKey, List<Enqueue> enqueues) {}
+
     private final DataSource dataSource;
     private final Duration retention;
     private final FenceqClient client;
     private final Thread thread = new Thread(this::runUntilClosed, "fenceq-outbox-relay");
-    private final BlockingQueue<List<Enqueue>> finishedBatches = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Batch> finishedBatches = new LinkedBlockingQueue<>();
     private volatile boolean isClosed;
 
     // The relay's thread only.
-    private final Set<String> pendingKeys = new HashSet<>();
-    private int pendingRowCount;
-    private long pendingBytes;
+    private final RelayWindows windows = new RelayWindows();
     private String cursor = FIRST_CURSOR;
     private long nextExpiryNanos = System.nanoTime();
     private long nextWarningNanos = System.nanoTime();
@@ -129,48 +126,55 @@ public final class OutboxRelay implements AutoCloseable {
                 && session.deleteExpiredRows(retention, MAX_EXPIRED_ROWS) < MAX_EXPIRED_ROWS)
             nextExpiryNanos = System.nanoTime() + EXPIRY_INTERVAL.toNanos();
 
-        List<Enqueue> firstBatch = finishedBatches.poll(hasMoreRows ? 0 : POLL_INTERVAL_MILLIS, MILLISECONDS);
+        Batch firstBatch = finishedBatches.poll(hasMoreRows ? 0 : POLL_INTERVAL_MILLIS, MILLISECONDS);
         if (firstBatch == null) return;
-        List<List<Enqueue>> batches = new ArrayList<>(List.of(firstBatch));
+        List<Batch> batches = new ArrayList<>(List.of(firstBatch));
         finishedBatches.drainTo(batches);
         recordResults(session, batches);
     }
 
     /** Sends a batch for each key of the next page. Returns whether a further page can be sent at once. */
     private boolean sendPage(RelaySession session) throws SQLException {
-        if (isFull(0, 0)) return false;
+        windows.reclassifyOverdueBatches();
+        if (windows.isFull(/* isRetry= */ false)) return false;
         List<Row> page = session.readPage(cursor);
         Map<String, List<Row>> rowsByKey = new LinkedHashMap<>();
         for (Row row : page)
             rowsByKey.computeIfAbsent(row.relayKey(), key -> new ArrayList<>()).add(row);
 
         List<List<Row>> batches = new ArrayList<>();
-        List<Row> selectedRows = new ArrayList<>();
-        long selectedBytes = 0;
         int visitedKeyCount = 0;
         for (List<Row> rows : rowsByKey.values()) {
-            if (isFull(selectedRows.size(), selectedBytes)) break;
+            if (windows.isFull(/* isRetry= */ false)) break;
             visitedKeyCount++;
             // The next page skips the further rows of this key.
             cursor = rows.get(0).relayKey();
-            if (pendingKeys.contains(cursor) || rows.get(0).isDelayed()) continue;
+            boolean isRetry = rows.get(0).hasFailed();
+            if (windows.containsKey(cursor) || rows.get(0).isDelayed() || windows.isFull(isRetry)) continue;
             List<Row> batch = selectBatch(rows);
             batches.add(batch);
-            selectedRows.addAll(batch);
-            selectedBytes += batch.stream().mapToLong(Row::byteCount).sum();
+            windows.addBatch(
+                    cursor,
+                    isRetry,
+                    batch.size(),
+                    batch.stream().mapToLong(Row::byteCount).sum());
         }
         boolean isLastPage = visitedKeyCount == rowsByKey.size() && page.size() < RelaySession.PAGE_ROWS;
         if (isLastPage) cursor = FIRST_CURSOR;
-        if (!batches.isEmpty()) {
-            Map<Long, EnqueueTaskRequest> requestsById = session.readRequests(selectedRows);
-            for (List<Row> batch : batches) sendBatch(batch, requestsById);
-        }
+        if (!batches.isEmpty()) sendBatches(session, batches);
         return !isLastPage;
     }
 
-    private boolean isFull(int selectedRowCount, long selectedBytes) {
-        return pendingRowCount + selectedRowCount >= MAX_PENDING_ROWS
-                || pendingBytes + selectedBytes >= MAX_PENDING_BYTES;
+    private void sendBatches(RelaySession session, List<List<Row>> batches) throws SQLException {
+        Map<Long, EnqueueTaskRequest> requestsById;
+        try {
+            requestsById =
+                    session.readRequests(batches.stream().flatMap(List::stream).toList());
+        } catch (SQLException | RuntimeException e) {
+            batches.forEach(batch -> windows.removeBatch(batch.get(0).relayKey()));
+            throw e;
+        }
+        for (List<Row> batch : batches) sendBatch(session, batch, requestsById);
     }
 
     /** A refused row can fail its whole batch, so each row that has failed is sent alone. */
@@ -185,49 +189,40 @@ public final class OutboxRelay implements AutoCloseable {
         return rows.subList(0, rowCount);
     }
 
-    private void sendBatch(List<Row> rows, Map<Long, EnqueueTaskRequest> requestsById) {
-        List<Enqueue> batch = new ArrayList<>();
+    private void sendBatch(RelaySession session, List<Row> rows, Map<Long, EnqueueTaskRequest> requestsById) {
+        List<Enqueue> enqueues = new ArrayList<>();
         for (Row row : rows) {
             EnqueueTaskRequest request = requestsById.get(row.id());
             // An operator has deleted the row.
             if (request == null) continue;
-            batch.add(new Enqueue(
+            enqueues.add(new Enqueue(
                     row, request, client.enqueueTaskAsync(request.getQueue(), TaskRequest.fromProto(request))));
-            pendingRowCount++;
-            pendingBytes += row.byteCount();
         }
-        if (batch.isEmpty()) return;
-        checkState(pendingKeys.add(rows.get(0).relayKey()), "a key has two batches in flight");
-        var unused = CompletableFuture.allOf(batch.stream().map(Enqueue::result).toArray(CompletableFuture<?>[]::new))
+        var batch = new Batch(session, rows.get(0).relayKey(), enqueues);
+        var unused = CompletableFuture.allOf(
+                        enqueues.stream().map(Enqueue::result).toArray(CompletableFuture<?>[]::new))
                 .whenComplete((result, failure) -> finishedBatches.add(batch));
     }
 
-    /** Releases the keys first. If a statement then fails, their rows are sent again. */
-    private void recordResults(RelaySession session, List<List<Enqueue>> batches) throws SQLException {
-        List<Long> confirmedIds = new ArrayList<>();
+    /** Releases the keys first. The rows whose results are not recorded are sent again. */
+    private void recordResults(RelaySession session, List<Batch> batches) throws SQLException {
+        Map<Long, EnqueueTaskRequest> confirmedRequestsById = new LinkedHashMap<>();
         Map<Long, String> errorsByRowId = new LinkedHashMap<>();
-        for (Enqueue enqueue : Iterables.concat(batches)) {
-            pendingKeys.remove(enqueue.row().relayKey());
-            pendingRowCount--;
-            pendingBytes -= enqueue.row().byteCount();
-            Throwable failure =
-                    enqueue.result().handle((result, cause) -> cause).join();
-            if (failure == null) {
-                confirmedIds.add(enqueue.row().id());
-                continue;
+        for (Batch batch : batches) {
+            windows.removeBatch(batch.relayKey());
+            for (Enqueue enqueue : batch.enqueues()) {
+                Throwable failure =
+                        enqueue.result().handle((result, cause) -> cause).join();
+                // The table keeps the order. A suspension would outlast a row that an operator corrects or deletes.
+                if (failure != null && enqueue.request().hasOrderingKey())
+                    client.resumeOrderingKey(
+                            enqueue.request().getQueue(), enqueue.request().getOrderingKey());
+                if (batch.session() != session) continue;
+                if (failure == null) confirmedRequestsById.put(enqueue.row().id(), enqueue.request());
+                else errorsByRowId.put(enqueue.row().id(), failure.toString());
             }
-            errorsByRowId.put(enqueue.row().id(), failure.toString());
-            // The table keeps the order. A suspension would outlast a row that an operator corrects or deletes.
-            if (enqueue.request().hasOrderingKey())
-                client.resumeOrderingKey(
-                        enqueue.request().getQueue(), enqueue.request().getOrderingKey());
         }
-        checkState(
-                pendingKeys.isEmpty() == (pendingRowCount == 0),
-                "pendingRowCount=%s, but %s keys have batches",
-                pendingRowCount,
-                pendingKeys.size());
-        session.recordConfirmations(confirmedIds);
+        session.recordConfirmations(confirmedRequestsById);
         session.recordFailures(errorsByRowId);
         if (errorsByRowId.isEmpty() || System.nanoTime() - nextWarningNanos < 0) return;
         nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();

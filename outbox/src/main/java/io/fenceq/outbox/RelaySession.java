@@ -24,12 +24,20 @@ final class RelaySession implements AutoCloseable {
 
     /**
      * The table's size changes far faster than its statistics, so the planner is restricted to indexes. A lost commit only
-     * repeats enqueues. The timeout releases the lock of a paused or disconnected relay.
+     * repeats enqueues. The timeouts release the lock of a paused or disconnected relay.
      */
     private static final String SETTINGS = """
             SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_sort = off; SET jit = off;
             SET default_transaction_isolation = 'read committed'; SET synchronous_commit = off;
-            SET idle_session_timeout = %s""".formatted(TIMEOUT_MILLIS);
+            SET idle_session_timeout = %1$s; SET tcp_user_timeout = %1$s""".formatted(TIMEOUT_MILLIS);
+
+    /** No timeout of the server applies to a relay that stalls within a statement while its connection stays intact. */
+    private static final String TERMINATE_STALLED_RELAY = """
+            SELECT pg_terminate_backend(pid) FROM pg_stat_activity a
+            WHERE (datname, usename) = (current_database(), current_user) AND state = 'active'
+              AND wait_event IN ('ClientRead', 'ClientWrite') AND state_change < now() - %s * interval '1 ms'
+              AND EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND l.locktype = 'advisory' AND l.granted
+                AND (l.classid::int, l.objid::int) = (%s))""".formatted(TIMEOUT_MILLIS, Outbox.RELAY_LOCK);
 
     /** There is no watermark of IDs, which would skip a row whose transaction commits after one with a higher ID. */
     private static final String READ_PAGE = """
@@ -39,15 +47,26 @@ final class RelaySession implements AutoCloseable {
     private static final String READ_REQUESTS =
             "SELECT id, queue, ordering_key, task_key, payload, options FROM fenceq_outbox WHERE id = ANY (?)";
 
+    /**
+     * A row counts as confirmed only while it is the task that was sent. A row that an operator has locked is skipped, here and
+     * for a failure, and so is sent again.
+     */
     private static final String RECORD_CONFIRMATIONS = """
-            WITH relayed AS (DELETE FROM fenceq_outbox WHERE id = ANY (?) RETURNING *)
+            WITH relayed AS (
+              DELETE FROM fenceq_outbox WHERE ctid = ANY (ARRAY(
+                SELECT o.ctid FROM unnest(?::bigint[], ?::text[], ?::text[], ?::text[]) sent(id, queue, ordering_key, task_key),
+                  LATERAL (SELECT ctid FROM fenceq_outbox WHERE id = sent.id
+                    AND (queue, ordering_key, task_key) IS NOT DISTINCT FROM (sent.queue, sent.ordering_key, sent.task_key)
+                    FOR UPDATE SKIP LOCKED) o))
+              RETURNING *)
             INSERT INTO fenceq_outbox_relayed SELECT now(), id, queue, ordering_key, task_key, payload, options FROM relayed""";
 
     /** The delay doubles from 0.1 s to 6.4 s. */
     private static final String RECORD_FAILURES = """
             UPDATE fenceq_outbox o SET failure_count = failure_count + 1, last_error = f.error,
               retry_at = now() + interval '0.1 s' * (1 << least(failure_count, 6))
-            FROM unnest(?::bigint[], ?::text[]) f(id, error) WHERE o.id = f.id""";
+            FROM unnest(?::bigint[], ?::text[]) f(id, error)
+            WHERE o.id = (SELECT id FROM fenceq_outbox WHERE id = f.id FOR UPDATE SKIP LOCKED)""";
 
     /** The next transaction of a deleted key creates its row again. */
     private static final String DELETE_EXPIRED_ROWS = """
@@ -86,10 +105,12 @@ final class RelaySession implements AutoCloseable {
 
     /** Returns whether this is now the only active relay. It stays so until it is closed. */
     boolean tryLock() throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery("SELECT pg_try_advisory_lock(" + Outbox.RELAY_LOCK + ")")) {
-            result.next();
-            return result.getBoolean(1);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(TERMINATE_STALLED_RELAY);
+            try (ResultSet result = statement.executeQuery("SELECT pg_try_advisory_lock(" + Outbox.RELAY_LOCK + ")")) {
+                result.next();
+                return result.getBoolean(1);
+            }
         }
     }
 
@@ -120,10 +141,16 @@ final class RelaySession implements AutoCloseable {
         return requestsById;
     }
 
-    void recordConfirmations(List<Long> rowIds) throws SQLException {
-        if (rowIds.isEmpty()) return;
+    void recordConfirmations(Map<Long, EnqueueTaskRequest> requestsById) throws SQLException {
+        if (requestsById.isEmpty()) return;
         try (PreparedStatement move = connection.prepareStatement(RECORD_CONFIRMATIONS)) {
-            move.setObject(1, rowIds.toArray(Long[]::new));
+            move.setObject(1, requestsById.keySet().toArray(Long[]::new));
+            move.setObject(
+                    2,
+                    requestsById.values().stream()
+                            .map(EnqueueTaskRequest::getQueue)
+                            .toArray(String[]::new));
+            Outbox.setKeyParameters(move, 3, requestsById.values());
             move.executeUpdate();
         }
     }

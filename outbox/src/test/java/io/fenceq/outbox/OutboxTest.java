@@ -38,6 +38,11 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 import org.postgresql.ds.PGSimpleDataSource;
 
 @RequiresPostgres
@@ -77,7 +82,8 @@ class OutboxTest {
         connection = postgres.openConnection("postgres");
         executeSql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
         Outbox.createSchema(connection);
-        queue = test.getTestMethod().orElseThrow().getName();
+        queue = test.getTestMethod().orElseThrow().getName()
+                + test.getDisplayName().replaceAll("\\D", "");
         client.createQueue(queue, queue);
     }
 
@@ -122,6 +128,115 @@ class OutboxTest {
         startRelay();
         postgres.waitUntilTrue(IS_DRAINED);
         assertEquals(List.of("account-1/0", "account-1/1"), listTaskKeys());
+    }
+
+    /** The update has the effect of a failover to a standby that lacks the first transaction, and so reuses its row ID. */
+    @ParameterizedTest
+    @CsvSource({"true, refund", "false, refund", "true, lost"})
+    void confirmsNoRowByResultOfEarlierRowWithItsId(boolean closesConnection, String taskKey) throws Exception {
+        Outbox.addTask(connection, queue, createTask("account-1", "lost").withPredecessor(queue, "charge"));
+        Outbox.addTask(connection, queue, createTask("account-2", "other"));
+        startRelay();
+        postgres.waitUntilTrue("SELECT count(*) = 1 FROM fenceq_outbox_relayed");
+        try (Connection transaction = beginTransaction();
+                var statement = transaction.createStatement()) {
+            statement.execute("UPDATE fenceq_outbox SET task_key = '" + taskKey + "', payload = 'new', options = ''");
+            if (closesConnection)
+                executeSql("SELECT pg_terminate_backend(pid, 10000) FROM pg_locks WHERE locktype = 'advisory'");
+            transaction.commit();
+        }
+        client.enqueueTask(queue, createTask("account-1", "charge"));
+
+        postgres.waitUntilTrue("SELECT count(*) = 0 FROM fenceq_outbox WHERE failure_count = 0");
+        if (taskKey.equals("lost")) {
+            postgres.waitUntilTrue(
+                    "SELECT count(*) = 1 FROM fenceq_outbox WHERE last_error LIKE '%TASK_KEY_CONFLICT%'");
+        } else {
+            assertEquals(List.of("other", "charge", "lost", "refund"), listTaskKeys());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 20_000})
+    void relaysOtherAccountWhileWindowOfRowsIsRetried(int keyCount) throws Exception {
+        String refundQueue = queue + "-refunds";
+        client.createQueue(refundQueue, refundQueue);
+        Outbox.addTasks(
+                connection,
+                refundQueue,
+                IntStream.range(0, 20_000)
+                        .mapToObj(index -> createTask("account-" + index % keyCount, "refund-" + index)
+                                .withPredecessor(refundQueue, "missing"))
+                        .toList());
+        Outbox.addTask(connection, queue, createTask("other", "payout"));
+        relays.add(OutboxRelay.start(
+                DATA_SOURCE, ClientOptions.of(List.of(server.getAddress())).withCallTimeout(Duration.ofMinutes(10))));
+
+        try {
+            assertEquals(List.of("payout"), receiveTaskKeys(1));
+        } finally {
+            // Ends the retries, for which the relay's close would wait.
+            client.getAdmin().deleteQueue(refundQueue);
+        }
+    }
+
+    @Test
+    void relaysOtherAccountWhileOperatorLocksFailingRow() throws Exception {
+        Outbox.addTask(connection, "mistyped", createTask("account-1", "charge"));
+        try (Connection transaction = beginTransaction();
+                var statement = transaction.createStatement()) {
+            statement.execute("UPDATE fenceq_outbox SET queue = '" + queue + "'");
+            startRelay();
+            for (int index = 0; index < 10; index++) {
+                Outbox.addTask(connection, queue, createTask("account-2", "other-" + index));
+                postgres.waitUntilTrue("SELECT count(*) = 1 FROM fenceq_outbox");
+            }
+            transaction.commit();
+        }
+
+        postgres.waitUntilTrue(IS_DRAINED);
+        assertTrue(listTaskKeys().contains("charge"));
+    }
+
+    /** The server blocks while it sends rows that the first relay does not read. */
+    @Test
+    void replacesRelayThatStallsWithinStatement() throws Exception {
+        try (Connection stalled = postgres.openConnection("postgres");
+                var statement = stalled.createStatement()) {
+            statement.execute("SELECT pg_advisory_lock(" + Outbox.RELAY_LOCK + ")");
+            CopyOut rows = stalled.unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SELECT repeat('x', 1000000) FROM generate_series(1, 1000)) TO STDOUT");
+            Outbox.addTask(connection, queue, createTask("account-1", "charge"));
+            startRelay();
+
+            assertEquals(List.of("charge"), receiveTaskKeys(1));
+            assertThrows(SQLException.class, () -> {
+                while (rows.readFromCopy() != null) {
+                    // Discards the buffered rows.
+                }
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void createsSchemaConcurrentlyAboveReadCommitted(boolean isAutoCommit) throws Exception {
+        executeSql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+        connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+        connection.setAutoCommit(isAutoCommit);
+        try (Connection first = beginTransaction()) {
+            Outbox.createSchema(first);
+            var second = new FutureTask<>(() -> {
+                Outbox.createSchema(connection);
+                return true;
+            });
+            new Thread(second).start();
+            postgres.waitUntilTrue("SELECT count(*) = 1 FROM pg_locks WHERE NOT granted");
+            first.commit();
+
+            assertTrue(second.get());
+        }
     }
 
     @Test

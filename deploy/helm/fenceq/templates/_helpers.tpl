@@ -151,7 +151,8 @@ serviceName: {{ include "fenceq.name" .root }}-{{ .role }}
 replicas: {{ .values.replicas }}
 # No store node is ready before the others run. Updates still replace one pod at a time.
 podManagementPolicy: Parallel
-updateStrategy: {type: RollingUpdate}
+# Without the partition, the controller would create a deleted pod from its earlier template.
+updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
 selector:
   matchLabels:
     {{- include "fenceq.selectorLabels" . | nindent 4 }}

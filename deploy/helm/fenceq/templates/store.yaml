@@ -4,12 +4,40 @@
 {{- $address := include "fenceq.storeAddress" (dict "root" $ "index" $index) -}}
 {{- $nodes = append $nodes (printf "%s-store-%d=%s" (include "fenceq.name" $) $index $address) -}}
 {{- end -}}
+{{- $storage := .Values.store.storage -}}
+{{- $existing := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-store" (include "fenceq.name" .)) -}}
+{{- if $existing -}}
+{{- /* Kubernetes would refuse this change only after others have been applied. It also rewrites a size such as 1024Gi. */ -}}
+{{- $claim := (first $existing.spec.volumeClaimTemplates).spec -}}
+{{- $sizes := list $claim.resources.requests.storage (dig "metadata" "annotations" "fenceq.io/storage-size" "" $existing) -}}
+{{- if or (not (has $storage.size $sizes)) (ne $storage.className ($claim.storageClassName | default "")) -}}
+{{- fail (printf "store.storage cannot change from size=%s and className=%q while the StatefulSet %s exists; see \"Grow the volumes\" in docs/kubernetes.md" (first $sizes) ($claim.storageClassName | default "") $existing.metadata.name) -}}
+{{- end -}}
+{{- end -}}
+{{- if and .Values.store.initializeOnUpgrade $existing (not (dig "status" "readyReplicas" 0 $existing)) }}
+# No store node is ready without the others, so a rolling update would end after one pod. This hook deletes the StatefulSet,
+# which the upgrade then creates again. The volumes stay.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  {{- include "fenceq.metadata" $context | nindent 2 }}
+  annotations:
+    helm.sh/hook: pre-upgrade
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+spec:
+  {{- include "fenceq.statefulSetSpec" (dict "root" . "role" "store" "values" (set (deepCopy .Values.store) "replicas" 0)) | nindent 2 }}
+      containers:
+        - {{- include "fenceq.container" $context | nindent 10 }}
+---
+{{- end }}
 {{ include "fenceq.roleResources" $context }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   {{- include "fenceq.metadata" $context | nindent 2 }}
+  annotations:
+    fenceq.io/storage-size: {{ $storage.size | quote }}
 spec:
   {{- include "fenceq.statefulSetSpec" $context | nindent 2 }}
       containers:
@@ -37,8 +65,8 @@ spec:
         name: data
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with .Values.store.storage.className }}
+        {{- with $storage.className }}
         storageClassName: {{ . | quote }}
         {{- end }}
         resources:
-          requests: {storage: {{ .Values.store.storage.size | quote }}}
+          requests: {storage: {{ $storage.size | quote }}}

@@ -116,6 +116,7 @@ public final class FenceqCommand {
                 .setErr(new PrintWriter(System.err, /* autoFlush= */ true, UTF_8))
                 .registerConverter(Path.class, FenceqCommand::parsePath)
                 .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(110)
                 .setParameterExceptionHandler(FenceqCommand::reportUsageError)
                 .setExecutionExceptionHandler((exception, command, parseResult) -> {

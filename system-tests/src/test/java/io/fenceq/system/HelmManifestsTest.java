@@ -6,6 +6,7 @@ import static io.fenceq.system.KubernetesTools.parseResources;
 import static io.fenceq.system.KubernetesTools.renderChart;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -40,6 +41,8 @@ class HelmManifestsTest {
               podAnnotations: {note: "a: b"}
             broker: {replicas: 1, allowedHosts: [queue.test], javaOptions: -Xmx1g, priorityClassName: high}
             """;
+
+    private static final String NAMESPACE_OPTION = "--namespace=" + KubernetesTools.NAMESPACE;
 
     private final List<Process> servers = new ArrayList<>();
     private int apiPort;
@@ -78,6 +81,47 @@ class HelmManifestsTest {
         assertFalse(upgrade.output().contains("kind: Job"));
         renderChart(directory, "--is-upgrade", "--set=store.initializeOnUpgrade=true")
                 .assertSuccess("kind: Job");
+    }
+
+    @Test
+    void rollbackInitializesNoStore() throws Exception {
+        startApiServer();
+        runHelm("install", "fenceq", KubernetesTools.CHART, "--create-namespace")
+                .assertSuccess("deployed");
+        String jobId = readField("job/fenceq-init-1", "metadata.uid");
+        assertEquals("fenceq-init-1", readField("job/fenceq-init-1", "spec.template.spec.serviceAccountName"));
+        runKubectl("get", "serviceaccount/fenceq-init-1", NAMESPACE_OPTION).assertSuccess("fenceq-init-1");
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART).assertSuccess("deployed");
+
+        runHelm("rollback", "fenceq", "1").assertSuccess("success");
+
+        assertEquals(jobId, readField("job/fenceq-init-1", "metadata.uid"));
+        runKubectl("get", "serviceaccount/fenceq-init-1", NAMESPACE_OPTION).assertFailure("not found");
+        runHelm("uninstall", "fenceq").assertSuccess("uninstalled");
+        runHelm("install", "fenceq", KubernetesTools.CHART).assertSuccess("deployed");
+        assertEquals("fenceq-init-2", readField("job/fenceq-init-2", "spec.template.spec.serviceAccountName"));
+    }
+
+    @Test
+    void repairReplacesAllStorePodsAndOtherStorageChangesNothing() throws Exception {
+        startApiServer();
+        String size = "--set=store.storage.size=1024Gi";
+        runHelm("install", "fenceq", KubernetesTools.CHART, "--create-namespace", size)
+                .assertSuccess("deployed");
+        String storeId = readField("statefulset/fenceq-store", "metadata.uid");
+
+        for (String change : List.of("size=2Ti", "className=ssd")) {
+            runHelm("upgrade", "fenceq", KubernetesTools.CHART, size, "--set=broker.replicas=5,store.storage." + change)
+                    .assertFailure("store.storage cannot change from size=1Ti");
+        }
+        assertEquals("3", readField("statefulset/fenceq-broker", "spec.replicas"));
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART, size).assertSuccess("deployed");
+        assertEquals(storeId, readField("statefulset/fenceq-store", "metadata.uid"));
+
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART, size, "--set=store.initializeOnUpgrade=true")
+                .assertSuccess("deployed");
+        assertNotEquals(storeId, readField("statefulset/fenceq-store", "metadata.uid"));
+        assertEquals("3", readField("statefulset/fenceq-store", "spec.replicas"));
     }
 
     @Test
@@ -150,6 +194,23 @@ class HelmManifestsTest {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         directory.resolve("servers.log").toFile()))
                 .start());
+    }
+
+    private String readField(String resource, String path) throws Exception {
+        CommandOutcome outcome = runKubectl("get", resource, NAMESPACE_OPTION, "--output=jsonpath={." + path + "}");
+        assertEquals(0, outcome.exitStatus(), outcome.output());
+        return outcome.output().strip();
+    }
+
+    private CommandOutcome runHelm(String... arguments) throws Exception {
+        ProcessBuilder process = createProcess(directory, "helm", arguments);
+        process.command()
+                .addAll(List.of(
+                        NAMESPACE_OPTION,
+                        "--kube-apiserver=https://" + LoopbackPorts.HOST + ":" + apiPort,
+                        "--kube-ca-file=" + directory.resolve("ca.crt"),
+                        "--kube-token=test"));
+        return CommandOutcome.runProcess(process);
     }
 
     private CommandOutcome runKubectl(String... arguments) throws Exception {

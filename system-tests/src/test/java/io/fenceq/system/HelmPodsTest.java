@@ -54,12 +54,13 @@ class HelmPodsTest {
     @Test
     void servesThroughARollingUpdateInWhichPodsGetEachOthersAddresses() throws Exception {
         int port = LoopbackPorts.reservePorts(4);
-        resources = KubernetesTools.parseResources(KubernetesTools.renderChart(
-                directory,
-                "--set=broker.port=%d,broker.peerPort=%d,store.port=%d,store.httpPort=%d"
-                        .formatted(port, port + 1, port + 2, port + 3),
-                "--set=broker.replicas=2,broker.settings.warm-up-seconds=0,broker.settings.owner-threads=1",
-                "--set=store.settings.memory-mib=256,store.settings.shards=16,monitoring.enabled=true"));
+        resources = KubernetesTools.parseResources(
+                KubernetesTools.renderChart(
+                        directory,
+                        "--set=broker.port=%d,broker.peerPort=%d,store.port=%d,store.httpPort=%d"
+                                .formatted(port, port + 1, port + 2, port + 3),
+                        "--set=broker.replicas=2,broker.settings.warm-up-seconds=0,broker.settings.owner-threads=1",
+                        "--set=store.settings.memory-mib=256,store.settings.shards=16,store.settings.log-level=info,monitoring.enabled=true"));
         createSecrets();
         try (var pods = new PodProcesses(directory, resources)) {
             for (String name : POD_NAMES)

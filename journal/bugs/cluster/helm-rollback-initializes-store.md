@@ -1,0 +1,10 @@
+# `helm rollback` made an empty store of lost volumes
+
+Found by an independent tester (a model). A rollback applies the stored manifest of its revision, and that of an installation has the Job that initializes the store.
+
+**Fix.** The Job is kept by upgrades, so a rollback finds it finished. In case someone deletes it, its pod needs a service account that only a hook of an installation or upgrade creates, and that a rollback's hook deletes.
+A later installation takes the next free name. The Job cannot be a hook itself: Helm would wait for it before the nodes exist, or wait for the nodes before it starts.
+
+**Limit.** A revision that an earlier chart has stored cannot be changed, so the upgrade steps warn of it.
+
+**Test.** `HelmManifestsTest.rollbackInitializesNoStore`.

@@ -11,6 +11,7 @@ Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../RE
 - [A partly applied repair reported "not applied"](partial-repair-reports-not-applied.md)
 - [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)
 - [A purge never ended if a partition was not resident](purge-of-evicted-partition.md)
+- [A purge of a later step's queue left the deduplication window open](purge-of-later-step-keeps-window.md)
 - [A queue that was reported as paused handed out tasks](unsynchronized-pause.md)
 - [A repair by filter reordered a key's tasks](repair-by-filter-reorders-key.md)
 - [A repair reported the successors that it had cancelled as refused](cancelled-successors-reported-refused.md)

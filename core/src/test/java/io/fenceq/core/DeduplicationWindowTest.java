@@ -336,6 +336,47 @@ class DeduplicationWindowTest {
         assertEquals(List.of("corrected"), broker.drainTasks());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60_000})
+    void endsTheWindowOfATaskThatWasPurgedInTheQueueOfALaterStep(long millisAfterPurge) {
+        continueFirstTask();
+        broker.call(PURGE.replace("'q'", "'next'") + "}");
+        broker.advanceMillis(millisAfterPurge);
+        broker.restart();
+
+        assertFalse(enqueueTask("corrected").getDuplicate());
+        assertEquals(List.of("corrected"), broker.drainTasks());
+        broker.advanceMillis(60_000);
+        assertEquals("corrected", enqueueTask("repeat").getOriginal().getTaskKey());
+    }
+
+    @Test
+    void neitherDiscardsNorCreatesATaskWhileAPurgeHasNotReachedItsLaterStep() {
+        continueFirstTask();
+        broker.enqueueTasks("next", "a", "successor");
+        String purge = PURGE.replace("'q'", "'next'") + "request_id: 'purge' ";
+        String pageToken = broker.call(purge + "}").getRepairTasks().getNextPageToken();
+        broker.assertFails(UNAVAILABLE, "enqueue_task {" + formatTask("corrected") + "}");
+        broker.call(purge + "page_token: '" + pageToken + "'}");
+
+        assertFalse(enqueueTask("corrected").getDuplicate());
+    }
+
+    @Test
+    void keepsTheWindowOfATaskThatHasLeftThePurgedQueue() {
+        continueFirstTask();
+        broker.call(PURGE + "}");
+
+        assertTrue(enqueueTask("repeat").getDuplicate());
+    }
+
+    private void continueFirstTask() {
+        broker.createQueue("next", "");
+        enqueueTask("first");
+        broker.call("complete_task {receipt: '" + broker.leaseTask("first").getReceipt()
+                + "' next_step {queue: 'next' payload: ''}}");
+    }
+
     @Test
     void refusesAnEmptyIdOrWindow() {
         String task = "enqueue_task {queue: 'q' task_key: 'k' payload: '' deduplication ";

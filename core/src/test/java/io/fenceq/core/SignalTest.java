@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SignalTest {
@@ -79,6 +80,30 @@ class SignalTest {
         assertEquals(step.getSignal(), retry.getSignal());
         awaitSignal(retry);
         assertEquals(SETTLED, broker.leaseTasks().get(0).getSignal());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', true",
+        "await_signal {name: \"reversed\" timeout_millis: 1000}, true",
+        "await_signal {name: \"settled\" timeout_millis: 1000}, false"
+    })
+    void signalOfATimedOutStepIsLateUnlessTheNextStepAwaitsIt(String stepFields, boolean isLate) {
+        broker.enqueueTasks("charges", "account", "a");
+        awaitSignal(broker.leaseTask("a"));
+        broker.advanceMillis(60_100);
+        broker.call("complete_task {receipt: '" + leaseStep("a").getReceipt()
+                + "' next_step {queue: 'charges' payload: '' " + stepFields + "}}");
+        broker.restart();
+
+        assertFalse(
+                broker.call(createSignal("a", "other", "ok")).getSendSignal().getLate());
+        for (int count = 0; count < 2; count++)
+            assertEquals(
+                    isLate,
+                    broker.call(createSignal("a", "settled", "ok"))
+                            .getSendSignal()
+                            .getLate());
     }
 
     @Test

@@ -46,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * task/{digest}                      TaskRecord; the digest is of the queue ID and the task key
  * deduplication/{digest}             DeduplicationRecord; the digest is of the queue ID and the deduplication ID,
  *                                    or of the inverted queue ID and the task key of a discarded enqueue. The row of
- *                                    the empty deduplication ID has the snapshot ID of the latest purge
+ *                                    the empty deduplication ID has the snapshot ID of the latest purge. See
+ *                                    {@code WindowRows} for the further rows of a split group
  * change/{changeId}                  ChangeRecord
  * change/{digest}                    DeduplicationRecord of an ordering key's latest cancellation; the digest is the key's
  * tombstone/{queueId}                QueueDescriptor of a deleted partition
@@ -64,9 +65,10 @@ import org.jspecify.annotations.Nullable;
 public final class RowKeys {
     /**
      * Version 2 adds {@link RecordCopies}. Version 3 adds tables and fields that an earlier broker would ignore. Version 4
-     * adds combined tasks, and the rows of {@code KeyFilters}, which an earlier broker would not maintain.
+     * adds combined tasks, and the rows of {@code KeyFilters}, which an earlier broker would not maintain. Version 5 adds
+     * rows and fields that an earlier broker would ignore, such as the deduplication windows of a split group's ordering keys.
      */
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     /** The rows of every version from this one on are also valid rows of the current version. */
     public static final int MIN_FORMAT_VERSION = 1;
@@ -128,6 +130,14 @@ public final class RowKeys {
 
     public ByteString forDeduplication(long queueId, String deduplicationId) {
         return digestKey(DEDUPLICATION, queueId, deduplicationId);
+    }
+
+    /** {@code keyRow} is empty or begins with a byte that no UTF-8 text begins with, so the concatenation is unambiguous. */
+    public ByteString forKeyDeduplication(long queueId, ByteString keyRow, String deduplicationId) {
+        return digestKey(
+                        queueId | Long.MIN_VALUE,
+                        keyRow.concat(ByteString.copyFromUtf8(deduplicationId)).toByteArray())
+                .toRowKey(DEDUPLICATION);
     }
 
     /** No enqueue has an empty deduplication ID. */

@@ -42,12 +42,19 @@ public final class SignalRecords {
 
     /** {@code awaitedName} is empty if the new step awaits no signal. */
     public static @Nullable TaskSignals beginStep(@Nullable TaskSignals signals, String awaitedName) {
-        return signals == null && awaitedName.isEmpty()
-                ? null
-                : toBuilder(signals)
-                        .setAwaitedName(awaitedName)
-                        .clearIsTimedOut()
-                        .build();
+        if (signals == null && awaitedName.isEmpty()) return null;
+        TaskSignals.Builder next = toBuilder(signals);
+        if (next.getIsTimedOut() && !next.getTimedOutNamesList().contains(next.getAwaitedName()))
+            next.addTimedOutNames(next.getAwaitedName());
+        return next.setAwaitedName(awaitedName).clearIsTimedOut().build();
+    }
+
+    /** Returns whether the latest step that awaited the signal {@code name} was handed out without it. */
+    public static boolean isLate(@Nullable TaskSignals signals, String name) {
+        if (signals == null) return false;
+        return signals.getAwaitedName().equals(name)
+                ? signals.getIsTimedOut()
+                : signals.getTimedOutNamesList().contains(name);
     }
 
     /** Keeps only what recognizes a repeated signal. */

@@ -3,6 +3,7 @@ package io.fenceq.simulation.check;
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Request;
@@ -17,15 +18,17 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * A deduplication ID yields one task per window and partition, and discards no task after the window. A purge ends the
- * window of a task that it has selected, once that task is cancelled or its key has expired.
+ * A deduplication ID yields one task per window and partition, and discards no task after the window. In a split group, it
+ * covers exactly one ordering key. A purge ends the window of a task that it has selected, once that task is cancelled or its key has expired.
  */
 final class DeduplicationWindows implements Invariant {
     /** Covers the rounding of two clocks to milliseconds. */
     private static final long TOLERANCE_MILLIS = 2;
 
-    /** {@code location} is a shard, or an ordering key, which a split moves to another shard. */
+    /** {@code location} is a shard, the tasks without an ordering key in a shard, or an ordering key, which a split moves to another shard. */
     private record Scope(Object location, long queueId, String id) {}
+
+    private record Partition(int shard, long queueId) {}
 
     /** The times at which a window has certainly ended. */
     private record WindowEnd(long shardTimeMillis, long timeMillis) {}
@@ -36,6 +39,8 @@ final class DeduplicationWindows implements Invariant {
     private final Map<String, Long> firstRequestMillisByTaskKey = new HashMap<>();
     private final PurgeSelections purgeSelections = new PurgeSelections();
     private final Map<Scope, CommittedTask> latestTasksByScope = new HashMap<>();
+    private final Map<Partition, Long> splitMillisByPartition = new HashMap<>();
+    private final Map<CommittedTask, Long> purgeMillisByTask = new HashMap<>();
     private final Map<CommittedTask, WindowEnd> windowEndsByTask = new HashMap<>();
 
     DeduplicationWindows(CommittedState state, Scheduler scheduler, BooleanSupplier areClocksAccurate) {
@@ -47,6 +52,13 @@ final class DeduplicationWindows implements Invariant {
     @Override
     public void checkCommit(AppliedCommit commit) {
         purgeSelections.observeCommit(commit);
+        for (long queueId : commit.shard().partitionsByQueueId.keySet()) {
+            if (isSplit(commit.shard(), queueId))
+                splitMillisByPartition.putIfAbsent(new Partition(commit.shard().id, queueId), getTimeMillis());
+        }
+        for (AppliedCommit.TaskChange change : commit.changes()) {
+            if (change.after().getIsPurged()) purgeMillisByTask.putIfAbsent(change.task(), getTimeMillis());
+        }
         commit.changes().stream()
                 .filter(change -> change.isNew() && change.task().request.hasDeduplication())
                 .map(AppliedCommit.TaskChange::task)
@@ -57,8 +69,13 @@ final class DeduplicationWindows implements Invariant {
     private void checkNewTask(CommittedTask task) {
         long windowMillis = task.request.getDeduplication().getWindowMillis();
         windowEndsByTask.put(task, new WindowEnd(task.shard.timeMillis + windowMillis, getTimeMillis() + windowMillis));
-        checkScope(task, task.shard.id);
-        if (task.key != null) checkScope(task, task.key);
+        if (!isSplit(task.shard, task.queue.getQueueId())) checkScope(task, task.shard.id);
+        checkScope(task, task.key == null ? List.of(task.shard.id) : task.key);
+    }
+
+    private static boolean isSplit(CommittedShard shard, long queueId) {
+        CommittedShard.QueuePartition partition = shard.partitionsByQueueId.get(queueId);
+        return partition != null && GroupSplits.countSplits(partition.queue().getGroup()) > 0;
     }
 
     private void checkScope(CommittedTask task, Object location) {
@@ -122,9 +139,24 @@ final class DeduplicationWindows implements Invariant {
                 "taskKey=%s was discarded for %s, which is not a committed task with its deduplication ID",
                 enqueue.getTaskKey(),
                 original);
+        long firstRequestMillis = requireNonNull(firstRequestMillisByTaskKey.get(enqueue.getTaskKey()));
+        checkInvariant(
+                firstRequestMillis
+                                <= splitMillisByPartition.getOrDefault(
+                                        new Partition(requireNonNull(original).shard.id, original.queue.getQueueId()),
+                                        Long.MAX_VALUE)
+                        || original.request.getOrderingKey().equals(enqueue.getOrderingKey()),
+                "taskKey=%s was discarded for %s, which has another ordering key in a split group",
+                enqueue.getTaskKey(),
+                original);
+        checkInvariant(
+                firstRequestMillis <= purgeMillisByTask.getOrDefault(original, Long.MAX_VALUE),
+                "taskKey=%s was discarded for %s, which a purge had cancelled",
+                enqueue.getTaskKey(),
+                original);
         WindowEnd end = requireNonNull(windowEndsByTask.get(original));
         checkInvariant(
-                shardTimesMillis[requireNonNull(original).shard.id] <= end.shardTimeMillis()
+                shardTimesMillis[original.shard.id] <= end.shardTimeMillis()
                         && (!areClocksAccurate.getAsBoolean() || requestMillis <= end.timeMillis() + TOLERANCE_MILLIS),
                 "taskKey=%s was discarded after the deduplication window of %s",
                 enqueue.getTaskKey(),

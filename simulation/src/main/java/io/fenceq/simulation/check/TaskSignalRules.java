@@ -4,10 +4,13 @@ import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.ReceivedSignal;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.proto.TaskSignals;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -21,10 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A confirmed signal is committed, and stays with its task. A step that awaits one is delayed only until the task has it, times
- * out only after its timeout and without it, and gets the same signal in all attempts.
+ * out only after its timeout and without it, and gets the same signal in all attempts. A signal is late if the latest step that
+ * awaited it has timed out.
  */
 final class TaskSignalRules implements Invariant {
     private record SentSignal(CommittedTask task, String name, ByteString payload) {}
@@ -38,6 +43,7 @@ final class TaskSignalRules implements Invariant {
     private final Set<SentSignal> signalsReportedAsNew = new HashSet<>();
     private final Map<StepId, Long> earliestTimeoutsByStep = new HashMap<>();
     private final Map<StepId, Signal> handOutsByStep = new HashMap<>();
+    private final SetMultimap<CommittedTask, String> timedOutNamesByTask = HashMultimap.create();
     private final Map<Integer, Long> previousTimesByShard = new HashMap<>();
 
     TaskSignalRules(CommittedState state) {
@@ -49,6 +55,8 @@ final class TaskSignalRules implements Invariant {
         long previousMillis =
                 requireNonNullElse(previousTimesByShard.put(commit.shard().id, commit.shard().timeMillis), 0L);
         for (AppliedCommit.TaskChange change : commit.changes()) {
+            TaskSignals signals = change.after().getSignals();
+            if (signals.getIsTimedOut()) timedOutNamesByTask.put(change.task(), signals.getAwaitedName());
             checkReceivedSignals(change);
             CommittedTask task = change.task();
             CommittedTask.Step step = task.findStep(Integer.MAX_VALUE);
@@ -88,7 +96,22 @@ final class TaskSignalRules implements Invariant {
                     signal,
                     task);
             committedSignals.add(new SentSignal(task, signal.getName(), requireNonNull(payload)));
+            checkLateness(change, signal);
         }
+    }
+
+    private void checkLateness(AppliedCommit.TaskChange change, ReceivedSignal signal) {
+        boolean hasTimedOut = timedOutNamesByTask.containsEntry(change.task(), signal.getName());
+        // The commit can begin or end a step on either side of the signal.
+        boolean mayBeAwaited = Stream.of(
+                        change.before().getSignals(), change.after().getSignals())
+                .anyMatch(signals -> signals.getAwaitedName().equals(signal.getName()) && !signals.getIsTimedOut());
+        checkInvariant(
+                signal.getIsLate() ? hasTimedOut : !hasTimedOut || mayBeAwaited,
+                "%s has received %s with hasTimedOut=%s",
+                change.task(),
+                signal,
+                hasTimedOut);
     }
 
     private static void checkWait(AppliedCommit.TaskChange change, CommittedTask.Step step, long timeoutMillis) {

@@ -125,8 +125,10 @@ final class TaskPageRepair {
             onResult.accept(result.build());
             return;
         }
-        var selection =
-                TaskSelection.newBuilder().setQueueId(position.getQueueId()).setSnapshotId(scanned.snapshotId());
+        var selection = TaskSelection.newBuilder()
+                .setQueueId(position.getQueueId())
+                .setSnapshotId(scanned.snapshotId())
+                .setPartition(task.getPartition());
         var single = RepairTaskRequest.newBuilder()
                 .setQueue(task.getQueue())
                 .setTaskKey(task.getTaskKey())

@@ -1,6 +1,7 @@
 package io.fenceq.core.gateway.request;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
@@ -70,12 +71,13 @@ public final class TaskRequests {
             if (route.countSplits() > 0
                     && !taskKey.isEmpty()
                     && !request.hasEnqueueTask()
-                    && !request.getGetTask().hasPartition()) {
+                    && findNamedPartition(call, request) == null) {
                 findTask(
                         call,
                         route,
                         route.listLineage(orderingKey.isEmpty() ? taskKey : orderingKey),
                         subrequest.build(),
+                        /* conflict= */ null,
                         retry);
                 return;
             }
@@ -87,13 +89,24 @@ public final class TaskRequests {
         });
     }
 
-    /** A task stays in the partition that has created it, so the request goes to each of {@code lineage}, newest first, until one has it. */
-    private void findTask(Call call, QueueRoute route, List<Integer> lineage, ShardRequest request, Runnable retry) {
+    /**
+     * A task stays in the partition that has created it, so the request goes to each of {@code lineage}, newest first, until one has it.
+     * {@code conflict} is the answer of a later partition that has the task key with another content digest.
+     */
+    private void findTask(
+            Call call,
+            QueueRoute route,
+            List<Integer> lineage,
+            ShardRequest request,
+            @Nullable Response conflict,
+            Runnable retry) {
         List<Integer> ancestors = lineage.subList(0, lineage.size() - 1);
         Call part = call.createPart(response -> {
-            if (response.getProblem().getCode() == ErrorCode.TASK_NOT_FOUND && !ancestors.isEmpty())
-                findTask(call, route, ancestors, request, retry);
-            else call.reply(response);
+            ErrorCode code = response.getProblem().getCode();
+            Response knownConflict = code == ErrorCode.TASK_KEY_CONFLICT ? response : conflict;
+            if (code != ErrorCode.TASK_NOT_FOUND && code != ErrorCode.TASK_KEY_CONFLICT) call.reply(response);
+            else if (ancestors.isEmpty()) call.reply(requireNonNullElse(knownConflict, response));
+            else findTask(call, route, ancestors, request, knownConflict, retry);
         });
         part.isInDoubt = call.isInDoubt;
         directory.callPartition(
@@ -110,16 +123,23 @@ public final class TaskRequests {
     private static ShardRequest.Builder createRowRequest(
             Call call, Request request, QueueRoute route, String orderingKey, String taskKey) {
         return route.addQueueTo(ShardRequest.newBuilder())
-                .setShard(selectShard(route, request, orderingKey.isEmpty() ? taskKey : orderingKey))
+                .setShard(selectShard(
+                        route, findNamedPartition(call, request), orderingKey.isEmpty() ? taskKey : orderingKey))
                 .addCallIds(call.id)
                 .setRequest(request);
     }
 
     /** A partition that {@code route} lacks is sent to an owner too, which notices if the route is outdated. */
-    private static int selectShard(QueueRoute route, Request request, String key) {
-        return request.getGetTask().hasPartition()
-                ? route.getShard(Integer.remainderUnsigned(request.getGetTask().getPartition(), route.partitionCount()))
-                : route.getShard(key);
+    private static int selectShard(QueueRoute route, @Nullable Integer partition, String key) {
+        return partition == null
+                ? route.getShard(key)
+                : route.getShard(Integer.remainderUnsigned(partition, route.partitionCount()));
+    }
+
+    /** Returns the partition that a read names, or in which a repair by filter has found its task. Otherwise the keys decide. */
+    private static @Nullable Integer findNamedPartition(Call call, Request request) {
+        if (call.selection != null) return call.selection.getPartition();
+        return request.getGetTask().hasPartition() ? request.getGetTask().getPartition() : null;
     }
 
     /** The row of a later step is that of its task's enqueue. Whether that task's queue exists is not the caller's to know. */

@@ -51,8 +51,8 @@ final class EnqueueOperation extends RequestOperation {
         final @Nullable RowDigest keyRow;
         final long contentDigest;
 
-        final @Nullable DeduplicationRow deduplication;
-        final @Nullable DeduplicationRow alternateDeduplication;
+        final @Nullable WindowRows deduplication;
+        final @Nullable WindowRows alternateDeduplication;
         final @Nullable PurgedWindows purgedWindows;
         final @Nullable PredecessorCheck predecessor;
 
@@ -78,9 +78,9 @@ final class EnqueueOperation extends RequestOperation {
             contentDigest = rowKeys.digestContent(
                     newTask.orderingKey, newTask.body, newTask.payloadOffset, newTask.payloadLength);
             deduplication =
-                    requireWindow(queueId, newTask.options.getDeduplication().getId());
+                    requireWindow(newTask, newTask.options.getDeduplication().getId());
             alternateDeduplication =
-                    requireWindow(queueId, newTask.options.getDeduplication().getAlternateId());
+                    requireWindow(newTask, newTask.options.getDeduplication().getAlternateId());
             purgedWindows = deduplication == null ? null : new PurgedWindows(EnqueueOperation.this, rowKeys, queueId);
             RowDigest keyDigest = newTask.getKeyRow();
             keyRow = keyDigest == null ? null : requireIdleKey(partition, keyDigest).digest;
@@ -91,7 +91,27 @@ final class EnqueueOperation extends RequestOperation {
 
         /** Returns no bytes if the task has no ordering key. */
         ByteString encodeKeyRow() {
-            return keyRow == null ? ByteString.EMPTY : keyRow.toRowKey(RowKeys.KEY);
+            return EnqueueOperation.encodeKeyRow(keyRow);
+        }
+
+        /** Returns the content with which this partition has the task key, or null if it does not know any. */
+        @Nullable
+        Long findStoredDigest() {
+            if (task.exists()) return task.record.contentDigest;
+            DeduplicationRecord discard = findDiscard(this);
+            return discard != null && discard.hasContentDigest() ? discard.getContentDigest() : null;
+        }
+
+        boolean hasOtherContent() {
+            Long storedDigest = findStoredDigest();
+            return storedDigest != null && storedDigest != contentDigest;
+        }
+
+        Problem describeConflict() {
+            return Problems.create(
+                    ErrorCode.TASK_KEY_CONFLICT,
+                    "taskKey=" + newTask.getTaskKey() + " is in use in partition=" + partition.getIndex() + " of queue="
+                            + partition.getQueueName() + " with another payload or orderingKey");
         }
 
         boolean isNewTaskKey() {
@@ -108,8 +128,8 @@ final class EnqueueOperation extends RequestOperation {
                             && ancestor.mayHaveTask(predecessor.getTaskDigest()));
         }
 
-        private static boolean mayHaveWindowIn(AncestorFilter ancestor, @Nullable DeduplicationRow window) {
-            return window != null && ancestor.mayHaveTask(RowDigest.fromRowKey(window.getKey()));
+        private static boolean mayHaveWindowIn(AncestorFilter ancestor, @Nullable WindowRows window) {
+            return window != null && window.mayExistIn(ancestor);
         }
 
         boolean isCreatedByOwnCall() {
@@ -146,8 +166,8 @@ final class EnqueueOperation extends RequestOperation {
         for (Item item : items) {
             action.accept(item.keyRow != null ? item.keyRow : item.partition);
             action.accept(item.task.digest);
-            if (item.deduplication != null) action.accept(item.deduplication);
-            if (item.alternateDeduplication != null) action.accept(item.alternateDeduplication);
+            if (item.deduplication != null) action.accept(item.deduplication.idRow);
+            if (item.alternateDeduplication != null) action.accept(item.alternateDeduplication.idRow);
         }
     }
 
@@ -159,10 +179,15 @@ final class EnqueueOperation extends RequestOperation {
         requireDiscardedTaskKeys();
     }
 
-    private @Nullable DeduplicationRow requireWindow(long queueId, String deduplicationId) {
+    private @Nullable WindowRows requireWindow(NewTask newTask, String deduplicationId) {
         return deduplicationId.isEmpty()
                 ? null
-                : requireDeduplication(shard.resources.rowKeys.forDeduplication(queueId, deduplicationId));
+                : new WindowRows(
+                        this, newTask.queueId, deduplicationId, encodeKeyRow(newTask.getKeyRow()), call.splitCount > 0);
+    }
+
+    private static ByteString encodeKeyRow(@Nullable RowDigest keyRow) {
+        return keyRow == null ? ByteString.EMPTY : keyRow.toRowKey(RowKeys.KEY);
     }
 
     /** A partition that has never discarded a task key is spared these reads. */
@@ -189,8 +214,9 @@ final class EnqueueOperation extends RequestOperation {
         for (Item item : items) {
             if (item.predecessor != null) item.predecessor.requireOrderingKey();
             if (item.purgedWindows == null) continue;
-            item.purgedWindows.requireTask(requireNonNull(item.deduplication));
-            if (item.alternateDeduplication != null) item.purgedWindows.requireTask(item.alternateDeduplication);
+            requireNonNull(item.deduplication).requireReferencedRows(item.purgedWindows);
+            if (item.alternateDeduplication != null)
+                item.alternateDeduplication.requireReferencedRows(item.purgedWindows);
         }
     }
 
@@ -248,7 +274,9 @@ final class EnqueueOperation extends RequestOperation {
         for (Item item : items) {
             Passage.Task.Builder found = item.inherited.toBuilder();
             DeduplicationRow window = findOpenWindow(item);
-            if (!item.isNewTaskKey()) {
+            if (item.hasOtherContent()) {
+                found.setConflict(item.describeConflict());
+            } else if (!item.isNewTaskKey()) {
                 var response = new FieldWriter();
                 enqueue(item, response);
                 found.setResponse(response.toByteString());
@@ -350,24 +378,8 @@ final class EnqueueOperation extends RequestOperation {
         Map<RowDigest, Long> newDigests = items.length == 1 ? Map.of() : new HashMap<>();
         for (Item item : items) {
             if (item.refusal != null && item.refusal.getCode() == ErrorCode.INVALID_ARGUMENT) continue;
-            long expectedDigest = item.contentDigest;
-            DeduplicationRecord discard = findDiscard(item);
-            if (item.task.exists()) {
-                expectedDigest = item.task.record.contentDigest;
-            } else if (discard != null && discard.hasContentDigest()) {
-                expectedDigest = discard.getContentDigest();
-            } else if (items.length > 1) {
-                expectedDigest =
-                        requireNonNull(newDigests.computeIfAbsent(item.task.digest, key -> item.contentDigest));
-            }
-            if (expectedDigest != item.contentDigest) {
-                refuseKey(
-                        item,
-                        ErrorCode.TASK_KEY_CONFLICT,
-                        "taskKey=" + item.newTask.getTaskKey() + " is in use in partition=" + item.partition.getIndex()
-                                + " of queue=" + item.partition.getQueueName()
-                                + " with another payload or orderingKey");
-            }
+            Problem conflict = findConflict(item, newDigests);
+            if (conflict != null) refuseKey(item, conflict);
         }
         for (Item item : items) {
             if (item.refusal == null && item.isNewTaskKey()) checkNewTaskKey(item);
@@ -378,6 +390,21 @@ final class EnqueueOperation extends RequestOperation {
         if (refusal.getRetryable()) failNow(refusal.getCode(), refusal.getDetail());
         else failAfterCommit(refusal.getCode(), refusal.getDetail());
         return false;
+    }
+
+    /**
+     * The partitions of a split group can have one task key for several ordering keys. So other content is a conflict only if no
+     * partition of the lineage has the task itself, which the last one knows. {@code newDigests} has the batch's earlier new tasks.
+     */
+    private @Nullable Problem findConflict(Item item, Map<RowDigest, Long> newDigests) {
+        if (formerCustody != null || item.inherited.hasResponse()) return null;
+        if (item.findStoredDigest() != null) return item.hasOtherContent() ? item.describeConflict() : null;
+        if (item.inherited.hasConflict()) return item.inherited.getConflict();
+        return items.length > 1
+                        && requireNonNull(newDigests.computeIfAbsent(item.task.digest, key -> item.contentDigest))
+                                != item.contentDigest
+                ? item.describeConflict()
+                : null;
     }
 
     /** The task that this call has created passed the check then, even if its predecessor has expired since. */
@@ -446,11 +473,12 @@ final class EnqueueOperation extends RequestOperation {
     }
 
     private @Nullable DeduplicationRow findOpenWindow(Item item) {
-        DeduplicationRow alternate = item.alternateDeduplication;
-        if (alternate != null
-                && isOpen(item, alternate)
-                && alternate.record.getKeyRow().equals(item.encodeKeyRow())) return alternate;
-        return item.deduplication != null && isOpen(item, item.deduplication) ? item.deduplication : null;
+        if (item.deduplication == null) return null;
+        DeduplicationRow alternate = item.alternateDeduplication == null
+                ? null
+                : item.alternateDeduplication.findWindow(window ->
+                        isOpen(item, window) && window.record.getKeyRow().equals(item.encodeKeyRow()));
+        return alternate != null ? alternate : item.deduplication.findWindow(window -> isOpen(item, window));
     }
 
     /** A restore continues the shard time of its backup, and requires a correct wall clock. */
@@ -478,11 +506,11 @@ final class EnqueueOperation extends RequestOperation {
 
     /** Writes an EnqueueTaskResponse. */
     private void enqueue(Item item, FieldWriter output) {
-        if (item.inherited.hasResponse() && !item.task.exists()) {
+        if (item.inherited.hasResponse() && (!item.task.exists() || item.hasOtherContent())) {
             output.writeRawBytes(item.inherited.getResponse());
             return;
         }
-        DeduplicationRow deduplication = item.deduplication;
+        WindowRows deduplication = item.deduplication;
         // A client may repeat its call ID, and only one of its requests may report the task as new.
         boolean isApplied = call.isInDoubt && item.newTask.options.getCallId() == 0 && item.isCreatedByOwnCall();
         DeduplicationRecord original = item.task.exists() ? null : discardIfDuplicate(item);

@@ -1,6 +1,5 @@
 package io.fenceq.core.shard.request;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.TaskSelection;
 import io.fenceq.core.shard.operation.Operation;
@@ -9,9 +8,9 @@ import io.fenceq.core.shard.row.TaskRow;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a partition's latest purge means for its deduplication windows. The window of a purged task ends, because
- * nothing would stand for a discarded enqueue. That of a task that was completed or cancelled otherwise stays open, because an
- * enqueue would repeat it.
+ * Decides what purges mean for the deduplication windows of a partition. The window of a purged task ends, because nothing would
+ * stand for a discarded enqueue. That of a task that was completed or cancelled otherwise stays open, because an enqueue would
+ * repeat it. The task decides, because the purge can be that of any queue in which it has had a step.
  */
 final class PurgedWindows {
     private final Operation operation;
@@ -27,37 +26,40 @@ final class PurgedWindows {
         purge = operation.requireDeduplication(rowKeys.forLatestPurge(queueId));
     }
 
-    /**
-     * Requires the task of {@code window} if that precedes the purge, and returns null otherwise. Both rows are loaded. The
-     * operation must not be waiting for the task when it calls the other methods.
-     */
-    @CanIgnoreReturnValue
-    @Nullable
-    TaskRow requireTask(DeduplicationRow window) {
-        return window.isWindowOpen() && window.record.getTaskId() < purge.record.getTaskId()
-                ? operation.requireTask(rowKeys.forTask(queueId, window.record.getTaskKey()))
-                : null;
+    /** Requires what the other methods read for {@code window}, which is loaded and open. They need an operation that is not waiting. */
+    void requireRows(DeduplicationRow window) {
+        TaskRow task = requireTask(window);
+        if (task != null && !task.isRetired()) requireSelection(task);
     }
 
-    /** A task whose key has expired counts as purged: a repeat is permitted, and a loss is not. */
+    /** A task whose key has expired counts as purged if a purge may have cancelled it: a repeat is permitted, and a loss is not. */
     boolean isEndedByPurge(DeduplicationRow window) {
         TaskRow task = requireTask(window);
-        return task != null
-                && (!task.exists()
-                        || task.record.getFirstTaskId() != window.record.getTaskId()
-                        || task.record.isPurged);
+        return task == null
+                ? window.record.getTaskId() < Math.max(purge.record.getTaskId(), purge.record.getPurgedStepIdLimit())
+                : task.record.isPurged;
     }
 
-    /** Returns whether the purge has selected the task of {@code window}, and has not reached it yet. */
+    /** Returns whether a purge has selected the task of {@code window}, and has not reached it yet. */
     boolean isAwaitingPurge(DeduplicationRow window) {
         TaskRow task = requireTask(window);
-        return task != null
-                && !task.isRetired()
-                && TaskSelections.includesTask(
-                        TaskSelection.newBuilder()
-                                .setQueueId(queueId)
-                                .setSnapshotId(purge.record.getTaskId())
-                                .build(),
-                        task.record);
+        return task != null && !task.isRetired() && TaskSelections.includesTask(requireSelection(task), task.record);
+    }
+
+    /** Returns null if the task is not loaded yet, or its key has expired. */
+    private @Nullable TaskRow requireTask(DeduplicationRow window) {
+        TaskRow task = operation.requireTask(rowKeys.forTask(queueId, window.record.getTaskKey()));
+        return task.exists() && task.record.getFirstTaskId() == window.record.getTaskId() ? task : null;
+    }
+
+    /** Returns the selection of the latest purge of the queue that has the current step of {@code task}. */
+    private TaskSelection requireSelection(TaskRow task) {
+        DeduplicationRow stepPurge = task.record.queueId == queueId
+                ? purge
+                : operation.requireDeduplication(rowKeys.forLatestPurge(task.record.queueId));
+        return TaskSelection.newBuilder()
+                .setQueueId(task.record.queueId)
+                .setSnapshotId(stepPurge.record.getTaskId())
+                .build();
     }
 }

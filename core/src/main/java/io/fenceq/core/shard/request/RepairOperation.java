@@ -158,6 +158,10 @@ final class RepairOperation extends TaskKeyOperation {
     /** Returns false if the operation waits or has failed. */
     private boolean cancelTask(TaskRow task) {
         DeduplicationRow cancellation = requireKeyCancellation(task);
+        boolean isPurge = request.hasSelection() && !request.getSelection().hasState();
+        DeduplicationRow originPurge = isPurge && task.record.getOriginQueueId() != task.record.queueId
+                ? requireDeduplication(shard.resources.rowKeys.forLatestPurge(task.record.getOriginQueueId()))
+                : null;
         if (isWaiting()) return false;
         boolean includesSuccessors = task.hasOrderingKey()
                 && !task.isScheduled()
@@ -165,7 +169,8 @@ final class RepairOperation extends TaskKeyOperation {
         boolean canCancel = includesSuccessors ? cancelSuccessors(task) : shard.lifecycle.requireKeyRelease(this, task);
         if (!canCancel) return false;
         if (cancellation != null) cancellation.openWindow(task, CANCELLATION_WINDOW_MILLIS);
-        task.record.isPurged = request.hasSelection() && !request.getSelection().hasState();
+        if (originPurge != null) originPurge.recordPurgedStep(task);
+        task.record.isPurged = isPurge;
         shard.lifecycle.cancelTask(task, repair.getReason(), request.getCaller().getName());
         return true;
     }

@@ -48,9 +48,7 @@ final class SignalOperation extends TaskKeyOperation {
                     .setPayload(signal.getPayload())
                     .setContentDigest(contentDigest)
                     .setCallId(call.callId)
-                    .setIsLate(signals != null
-                            && signals.getIsTimedOut()
-                            && signals.getAwaitedName().equals(signal.getName()))
+                    .setIsLate(SignalRecords.isLate(signals, signal.getName()))
                     .build();
             shard.lifecycle.addSignal(this, task, received);
             if (!isWaiting()) replyWithSignal(received, false);

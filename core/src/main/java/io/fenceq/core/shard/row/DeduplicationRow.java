@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.row;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
@@ -80,6 +81,19 @@ public final class DeduplicationRow extends Row {
                 .setWallDeadlineMillis(storage.context.getWallMillis() + windowMillis));
     }
 
+    /** Returns whether other ordering keys than this row's can have open windows of its ID. */
+    public boolean hasKeyWindows() {
+        return storage.tenure.getShardTimeMillis() < record.getKeyWindowsDeadlineMillis();
+    }
+
+    /** Keeps this row, and its entry in the filters of later partitions, until {@code keyWindow} has ended. */
+    public void recordKeyWindow(DeduplicationRow keyWindow) {
+        loggedDigest = RowDigest.fromRowKey(getKey());
+        replaceRecord(record.toBuilder()
+                .setKeyWindowsDeadlineMillis(
+                        Math.max(record.getKeyWindowsDeadlineMillis(), keyWindow.record.getShardDeadlineMillis())));
+    }
+
     /** Makes repeats of a discarded task key get the same answer, even if {@code window} has ended or recurred. */
     public void recordDiscard(
             TaskRow discarded,
@@ -91,6 +105,7 @@ public final class DeduplicationRow extends Row {
         replaceRecord(window.toBuilder()
                 .setKeyRow(keyRow)
                 .clearStoreDeadlineMillis()
+                .clearKeyWindowsDeadlineMillis()
                 .setContentDigest(contentDigest)
                 .setShardDeadlineMillis(retentionEndMillis)
                 .setWallDeadlineMillis(Long.MAX_VALUE));
@@ -98,9 +113,17 @@ public final class DeduplicationRow extends Row {
 
     /** Keeps the {@code snapshotId} of a purge for as long as an earlier window can be open. */
     public void recordPurge(long snapshotId) {
-        replaceRecord(DeduplicationRecord.newBuilder()
-                .setTaskId(snapshotId)
-                .setShardDeadlineMillis(storage.tenure.getShardTimeMillis() + Context.MAX_DELAY_MILLIS));
+        replacePurgeRecord(record.toBuilder().setTaskId(snapshotId));
+    }
+
+    /** Records, in the purge row of its first queue, that the purge of another queue cancels {@code task}. */
+    public void recordPurgedStep(TaskRow task) {
+        replacePurgeRecord(record.toBuilder()
+                .setPurgedStepIdLimit(Math.max(record.getPurgedStepIdLimit(), task.record.getFirstTaskId() + 1)));
+    }
+
+    private void replacePurgeRecord(DeduplicationRecord.Builder next) {
+        replaceRecord(next.setShardDeadlineMillis(storage.tenure.getShardTimeMillis() + Context.MAX_DELAY_MILLIS));
     }
 
     /** After a restore, the wall clock can end a window before its row expires, and the store needs the row until then. */
@@ -112,7 +135,8 @@ public final class DeduplicationRow extends Row {
     }
 
     private long getExpiryMillis() {
-        return Math.max(record.getShardDeadlineMillis(), record.getMinExpiryMillis());
+        return Longs.max(
+                record.getShardDeadlineMillis(), record.getMinExpiryMillis(), record.getKeyWindowsDeadlineMillis());
     }
 
     @Override

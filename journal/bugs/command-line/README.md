@@ -2,6 +2,7 @@
 
 Commands and settings. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [A repair command changed a later step than the one it named](repair-command-changes-later-step.md)
 - [A repair command changed another ordering key's task](repair-command-ignores-ordering-key.md)
 - [A search that timed out reported a missing key](truncated-search-reports-not-found.md)
 - [Commands succeeded although their output was lost](unwritable-output-succeeds.md)

@@ -17,4 +17,5 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [Producers that retried without a budget kept brokers overloaded](unlimited-retries.md)
 - [Starved CPUs: a drained leader, low throughput, and no progress](starved-cpus.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
+- [Waiting feed readers exhausted the heap](feed-readers-exhaust-heap.md)
 - [Waiting polls could get completions refused](polls-refuse-completions.md)

@@ -11,4 +11,5 @@ Tokens, scopes, certificates, passwords and the audit log. The [journal](../../R
 - [A revoked token acted through a slow upload](revoked-token-upload.md)
 - [A status showed the errors and workers of steps beyond the scope](foreign-step-history.md)
 - [An operator request with a broken body had no audit record](incomplete-request-without-audit-record.md)
+- [Oversized feed cursors stopped a broker](oversized-feed-cursor.md)
 - [Some refused operator requests had no audit record](unaudited-refusals.md)

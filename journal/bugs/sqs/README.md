@@ -14,6 +14,7 @@ The SQS adapter. The [journal](../../README.md) lists the design decisions and t
 - [A task whose handler never started counted as an SQS receive](unstarted-handler-counts-as-receive.md)
 - [An SQS action retained all its responses](sqs-action-retains-responses.md)
 - [An SQS batch failed valid entries](sqs-batch-blames-valid-entries.md)
+- [An SQS consumer got a step without its signal](sqs-step-lacks-signal.md)
 - [An SQS listing exhausted the output budget](sqs-listing-exhausts-output-budget.md)
 - [An SQS message that is replayed after a restore has another idempotency key](sqs-replay-changes-idempotency-key.md)
 - [An SQS message with large attributes never reached its dead-letter queue](dead-letter-exceeds-header-limit.md)

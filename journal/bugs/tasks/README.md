@@ -16,6 +16,7 @@ Deduplication, receipts, lease times and the order of enqueues in a broker. The 
 - [A refused duplicate call let a successor overtake](refused-duplicate-enqueue.md)
 - [A repeated enqueue returned another task ID after a redrive](repeated-enqueue-after-redrive.md)
 - [A shard whose leases were all omitted saved its time only every 10 s](omitted-leases-slow-renewal.md)
+- [A signal was reported as not applied while its first try was on its way](missing-task-with-try-in-doubt.md)
 - [A task of 0.3.0 whose key has the form of a step's could not be repaired](task-key-in-step-form.md)
 - [After a split, a deduplication ID could discard the task of another ordering key](deduplication-across-keys-after-split.md)
 - [An applied failure or release was answered as stale](applied-outcome-rejected.md)

@@ -140,6 +140,26 @@ class ApiCommandTest {
     }
 
     @Test
+    void repairsOnlyTheNamedStep() throws Exception {
+        runSuccessfully("queue create transfers --group transfers");
+        runSuccessfully("queue create bookings --group transfers");
+        runSuccessfully("task enqueue transfers transfer-1 --payload x");
+        runSuccessfully("task complete --next-queue bookings --payload booking", leaseTask("transfers"));
+        runSuccessfully("task fail --permanent", leaseTask("bookings"));
+        String stepKey = "fenceq:bookings/step-2/transfers/transfer-1";
+
+        for (String repair : List.of("retry", "retry --payload y", "cancel --successors release", "retry --dry-run")) {
+            Outcome outcome = runCommand("task " + repair + " transfers transfer-1 --yes");
+            assertEquals(4, outcome.exitStatus(), repair);
+            assertTrue(outcome.errors().contains("has continued as taskKey=" + stepKey), outcome.errors());
+        }
+        runSuccessfully("task retry bookings", stepKey);
+        assertEquals(
+                "booking",
+                readJson("task lease --wait 30s bookings").get("payload").asText());
+    }
+
+    @Test
     void repairsOnlyMatchingTasksAndOnlyAfterConfirmation() throws Exception {
         runSuccessfully("queue create emails --group emails --dead-letter");
         for (String error : List.of("timeout-1", "bounced", "timeout-2")) {

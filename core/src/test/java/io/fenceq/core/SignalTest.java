@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.Signal;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +107,27 @@ class SignalTest {
                     broker.call(createSignal("a", "settled", "ok"))
                             .getSendSignal()
                             .getLate());
+    }
+
+    @Test
+    void missingTaskIsNoFinalAnswerWhileAnEarlierTryCanStillArrive() {
+        Queue queue = broker.call("get_queue {queue: 'charges'}").getGetQueue();
+        var signal = ShardRequest.newBuilder()
+                .setShard(queue.getPartitions(0).getShard())
+                .addQueueIds(queue.getQueueId())
+                .addCallIds(7);
+        signal.getRequestBuilder()
+                .getSendSignalBuilder()
+                .setQueue("charges")
+                .setTaskKey("a")
+                .setName("settled");
+        ShardResponse secondTry = broker.callOwner(signal.clone().setIsInDoubt(true));
+        broker.enqueueTasks("charges", "account", "a");
+        ShardResponse delayedFirstTry = broker.callOwner(signal);
+
+        assertTrue(delayedFirstTry.getResponse().hasSendSignal());
+        assertEquals(
+                ErrorCode.OUTCOME_UNKNOWN, secondTry.getResponse().getProblem().getCode());
     }
 
     @Test

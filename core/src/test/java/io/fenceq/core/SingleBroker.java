@@ -66,7 +66,8 @@ final class SingleBroker implements Clock {
 
     static final int SHARD_COUNT = 8;
 
-    private InMemoryCluster cluster = new InMemoryCluster(SHARD_COUNT);
+    private final int shardCount;
+    private InMemoryCluster cluster;
     private List<WriteOperation> writes = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<ReadOperation> reads = new ArrayList<>();
@@ -102,6 +103,12 @@ final class SingleBroker implements Clock {
     }
 
     private SingleBroker(BrokerOptions options, int gatewayCount) {
+        this(options, gatewayCount, SHARD_COUNT);
+    }
+
+    SingleBroker(BrokerOptions options, int gatewayCount, int shardCount) {
+        this.shardCount = shardCount;
+        cluster = new InMemoryCluster(shardCount);
         this.options = options;
         this.gatewayCount = gatewayCount;
         start();
@@ -280,7 +287,7 @@ final class SingleBroker implements Clock {
         var state = new InMemoryState();
         writes.forEach(state::write);
         long epoch = LeaseRecord.deriveEpochFromClock(getWallMillis());
-        IntStream.range(0, SHARD_COUNT)
+        IntStream.range(0, shardCount)
                 .filter(isRestored)
                 .forEach(shard ->
                         writes.addAll(DataLossMarker.createOperations(shard, state.getLease(shard), epoch, epoch)));
@@ -291,7 +298,7 @@ final class SingleBroker implements Clock {
     /** Restarts on a new store that has applied only {@code storedWrites}. */
     void restartWithWrites(List<WriteOperation> storedWrites) {
         writes = new ArrayList<>(storedWrites);
-        cluster = new InMemoryCluster(SHARD_COUNT);
+        cluster = new InMemoryCluster(shardCount);
         cluster.connect(callback -> {}).write(0, writes, results -> {});
         start();
     }

@@ -13,10 +13,20 @@ public final class TaskHeaders {
     public static final String SOURCE_RECEIVE_COUNT = "sqs:sourceReceiveCount";
     public static final String TRACE = "sqs:traceHeader";
 
+    /** Of a dead letter: the name of the signal that its step awaited. */
+    public static final String SIGNAL_NAME = "sqs:signalName";
+
+    /** The payload of that signal in Base64. It is absent if the step timed out. */
+    public static final String SIGNAL_PAYLOAD = "sqs:signalPayload";
+
     /** The SQS adapter adds these to a task whose other headers may have reached the limits. */
-    private static final List<String> EXEMPT_NAMES = List.of(SOURCE_QUEUE, SOURCE_RECEIVE_COUNT, TRACE);
+    private static final List<String> EXEMPT_NAMES =
+            List.of(SOURCE_QUEUE, SOURCE_RECEIVE_COUNT, TRACE, SIGNAL_NAME, SIGNAL_PAYLOAD);
 
     public static final int MAX_EXEMPT_VALUE_BYTES = 256;
+
+    /** Holds the Base64 of a signal's 16 KiB. */
+    private static final int MAX_EXEMPT_SIGNAL_BYTES = 22 << 10;
 
     private TaskHeaders() {}
 
@@ -31,7 +41,9 @@ public final class TaskHeaders {
     }
 
     private static boolean isExempt(String name, String value) {
-        return EXEMPT_NAMES.contains(name) && Utf8.encodedLength(value) <= MAX_EXEMPT_VALUE_BYTES;
+        return EXEMPT_NAMES.contains(name)
+                && Utf8.encodedLength(value)
+                        <= (name.equals(SIGNAL_PAYLOAD) ? MAX_EXEMPT_SIGNAL_BYTES : MAX_EXEMPT_VALUE_BYTES);
     }
 
     public static boolean isBinaryType(String type) {

@@ -175,7 +175,7 @@ final class MessageContent {
         return list != null && !list.isEmpty();
     }
 
-    private static byte @Nullable [] decodeBase64(String text) {
+    static byte @Nullable [] decodeBase64(String text) {
         try {
             return text.length() % 4 == 0 ? Base64.getDecoder().decode(text) : null;
         } catch (IllegalArgumentException notBase64) {

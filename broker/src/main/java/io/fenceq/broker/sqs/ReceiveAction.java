@@ -171,7 +171,7 @@ final class ReceiveAction {
                 .setQueue(target)
                 .setTaskKey(MessageKey.createDeadLetterKey(task).formatTaskKey())
                 .setPayload(task.getPayload())
-                .putAllHeaders(task.getHeadersMap())
+                .putAllHeaders(MessageSignals.createHeaders(task))
                 .putHeaders(TaskHeaders.SOURCE_QUEUE, task.getQueue())
                 // The hand-out that causes the move reaches no consumer.
                 .putHeaders(

@@ -43,6 +43,7 @@ final class ReceivedMessages {
             body = Base64.getEncoder().encode(body);
             attributes.put(ENCODING_ATTRIBUTE, MessageContent.createTextValue(MessageContent.STRING_TYPE, "base64"));
         }
+        MessageSignals.addAttributes(task, attributes);
         MessageKey key = MessageKey.readKey(task);
         return new Message(
                 key.messageId(),

@@ -69,10 +69,9 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
     final ExitStatus runCommand() throws IOException {
         if (taskKey != null && state == null && errorText.isEmpty() && requestId.isEmpty()) {
             TaskStatus task = TaskCommand.fetchTask(this, queue, taskKey, orderingKey);
-            // A look-up uses the ordering key only to find the partition. A finished task has no enqueuedAt and no key.
-            if (orderingKey == null || !task.hasEnqueuedAt() || orderingKey.equals(task.getOrderingKey()))
-                return options.repairTask(this, task, createRepair());
-            printNote(Failures.ERROR_PREFIX + "taskKey=" + taskKey + " does not have orderingKey=" + orderingKey);
+            String conflict = findConflict(task);
+            if (conflict == null) return options.repairTask(this, task, createRepair());
+            printNote(Failures.ERROR_PREFIX + "taskKey=" + taskKey + " " + conflict);
             return ExitStatus.CONFLICT;
         }
         if (taskKey != null || state == null) throw createUsageError("give either TASK_KEY, or --all and its filters");
@@ -91,6 +90,16 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
         if (repair.hasScheduleAt()) selection.setScheduleAt(repair.getScheduleAt());
         if (orderingKey != null) selection.setOrderingKey(orderingKey);
         return options.isDryRun ? printSelection(selection.build()) : repairSelection(selection.build());
+    }
+
+    /** A look-up by the task key of any step returns the current one. Returns null if that is the step that the arguments name. */
+    private @Nullable String findConflict(TaskStatus task) {
+        if (!task.getQueue().equals(queue) || !task.getTaskKey().equals(taskKey))
+            return "has continued as taskKey=" + task.getTaskKey() + " in queue=" + task.getQueue();
+        // A finished task has no enqueuedAt and no ordering key.
+        return orderingKey == null || !task.hasEnqueuedAt() || orderingKey.equals(task.getOrderingKey())
+                ? null
+                : "does not have orderingKey=" + orderingKey;
     }
 
     private ExitStatus printSelection(RepairTasksRequest selection) {

@@ -7,6 +7,7 @@ import io.fenceq.core.common.Timers;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.gateway.feed.FeedCursor.Position;
 import io.fenceq.core.gateway.routing.Call;
+import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.FeedPage;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.ReadFeed;
@@ -36,6 +37,9 @@ final class EventListing {
     /** Each partition can exceed its share by one event. */
     private static final int MAX_PAGE_BYTES = 2 << 20;
 
+    /** Keeps a page below gRPC's default limit, however many partitions exceed their shares. */
+    private static final int MAX_RESPONSE_BYTES = 3 << 20;
+
     private final EventListings listings;
     private final Context context;
     private final Call call;
@@ -46,6 +50,7 @@ final class EventListing {
     private GroupRecord group = GroupRecord.getDefaultInstance();
     private FeedCursor cursor = new FeedCursor(0);
     private boolean hasOwnSnapshot;
+    private int reservedPartitionCount;
 
     /** The call of the subrequests since the start or the latest wait. */
     private Call round;
@@ -62,15 +67,35 @@ final class EventListing {
 
     void start() {
         if (!request.getCursor().isEmpty()) {
-            FeedCursor parsed = FeedCursor.parse(request.getGroup(), request.getCursor());
+            FeedCursor parsed =
+                    FeedCursor.parse(request.getGroup(), request.getCursor(), context.layout.getShardCount());
             if (parsed == null) {
                 call.fail(ErrorCode.INVALID_ARGUMENT, "cursor is malformed, or is not of group=" + request.getGroup());
                 return;
             }
             cursor = parsed;
         }
-        call.addAnswerListener(this::endWait);
-        lookUpGroup();
+        call.addAnswerListener(() -> {
+            endWait();
+            listings.releasePartitions(reservedPartitionCount);
+        });
+        if (reservePartitions(cursor.positions.size())) lookUpGroup();
+    }
+
+    /** Returns false, and the call is answered, if the gateway has no memory for a reader of {@code partitionCount} partitions. */
+    private boolean reservePartitions(int partitionCount) {
+        if (call.isAnswered()) return false;
+        if (partitionCount <= reservedPartitionCount) return true;
+        if (listings.tryReservePartitions(reservedPartitionCount, partitionCount)) {
+            reservedPartitionCount = partitionCount;
+            return true;
+        }
+        context.metrics.increment(Counter.OVERLOADED_REQUESTS);
+        call.fail(
+                ErrorCode.OVERLOADED,
+                "broker " + context.nodeName + " has too many feed readers for another of partitionCount="
+                        + partitionCount);
+        return false;
     }
 
     void onWatchEnded(Response response) {
@@ -97,6 +122,7 @@ final class EventListing {
         lookUp.getRequestBuilder().getGetGroupBuilder().setGroup(request.getGroup());
         listings.router.send(round, lookUp, response -> {
             group = response.getGroup();
+            if (!reservePartitions(group.getPartitionCount())) return;
             long feedId = group.getFeed().getFeedId();
             if (cursor.positions.isEmpty()) cursor = new FeedCursor(feedId);
             if (feedId == 0)
@@ -179,9 +205,12 @@ final class EventListing {
                 },
                 pages -> {
                     var result = ListEventsResponse.newBuilder();
-                    for (int index = 0;
-                            index < partitions.length && hasReadEarlierGenerations(partitions[index]);
-                            index++) addEvents(result, partitions[index], pages.get(index));
+                    int byteCount = 0;
+                    for (int index = 0; index < partitions.length; index++) {
+                        byteCount += pages.get(index).getEvents().size();
+                        if (byteCount > MAX_RESPONSE_BYTES || !hasReadEarlierGenerations(partitions[index])) break;
+                        addEvents(result, partitions[index], pages.get(index));
+                    }
                     reply(result);
                 });
     }

@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway.feed;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.access.Principal;
@@ -20,9 +21,16 @@ import java.util.Set;
 public final class EventListings {
     private static final long WATCH_NANOS = 30 * Context.SECOND;
 
+    /** A reader's position, watch and subrequest for one partition. */
+    private static final int PARTITION_BYTES = 300;
+
+    /** Readers of up to this many partitions are limited only by the number of requests, so large ones cannot exclude them. */
+    private static final int SMALL_PARTITION_COUNT = 8;
+
     final Router router;
     final FanOutLimiter fanOutLimiter;
     private final Map<ShardRequest, Set<EventListing>> listingsByWatch = new HashMap<>();
+    private long reservedPartitionCount;
 
     public EventListings(Router router, FanOutLimiter fanOutLimiter) {
         this.router = router;
@@ -32,6 +40,20 @@ public final class EventListings {
     /** The deadline of {@code call} is the time of a call after the end of the request's wait. */
     public void listEvents(Call call, ListEventsRequest request) {
         new EventListing(this, call, request).start();
+    }
+
+    /** Raises a reader's reservation from {@code heldCount} to {@code partitionCount}. A reader of any size fits while the limit is not reached. */
+    boolean tryReservePartitions(int heldCount, int partitionCount) {
+        if (partitionCount > SMALL_PARTITION_COUNT
+                && (reservedPartitionCount - heldCount) * PARTITION_BYTES
+                        >= 2 * router.context.options.maxPendingBytes()) return false;
+        reservedPartitionCount += partitionCount - heldCount;
+        return true;
+    }
+
+    void releasePartitions(int partitionCount) {
+        reservedPartitionCount -= partitionCount;
+        checkState(reservedPartitionCount >= 0, "feed readers have released more partitions than they reserved");
     }
 
     /** Calls {@link EventListing#onWatchEnded} when {@code watch} is answered, unless it is removed first. */

@@ -26,6 +26,11 @@ final class FeedCursor {
         }
     }
 
+    /** Upper bounds on the text of a cursor: its fixed fields, and the two offsets and the history ID of each partition. */
+    private static final int MAX_FIXED_CHARACTERS = 64;
+
+    private static final int MAX_PARTITION_CHARACTERS = 40;
+
     final long feedId;
 
     /** By partition. Those that the group has gained since the latest snapshot are missing. */
@@ -39,14 +44,16 @@ final class FeedCursor {
         return positions.stream().anyMatch(position -> position.countRemainingEvents() > 0);
     }
 
-    /** Returns null unless {@link #format} has returned {@code text} for {@code group}. */
-    static @Nullable FeedCursor parse(String group, String text) {
+    /** Returns null unless {@link #format} has returned {@code text} for {@code group}, which has at most {@code shardCount} partitions. */
+    static @Nullable FeedCursor parse(String group, String text, int shardCount) {
+        if (text.length() > MAX_FIXED_CHARACTERS + MAX_PARTITION_CHARACTERS * shardCount) return null;
         try {
             byte[] bytes = Base64.getUrlDecoder().decode(text);
             int length = bytes.length - Integer.BYTES;
             if (length < 0 || ByteBuffer.wrap(bytes).getInt(length) != computeChecksum(group, bytes, length))
                 return null;
             FeedCursorState state = FeedCursorState.parser().parseFrom(bytes, 0, length);
+            if (state.getOffsetsCount() > shardCount) return null;
             var cursor = new FeedCursor(state.getFeedId());
             for (int partition = 0; partition < state.getOffsetsCount(); partition++) {
                 long offset = state.getOffsets(partition);

@@ -35,9 +35,11 @@ final class PurgedWindows {
     /** A task whose key has expired counts as purged if a purge may have cancelled it: a repeat is permitted, and a loss is not. */
     boolean isEndedByPurge(DeduplicationRow window) {
         TaskRow task = requireTask(window);
-        return task == null
-                ? window.record.getTaskId() < Math.max(purge.record.getTaskId(), purge.record.getPurgedStepIdLimit())
-                : task.record.isPurged;
+        boolean precedesPurge =
+                window.record.getTaskId() < Math.max(purge.record.getTaskId(), purge.record.getPurgedStepIdLimit());
+        // Release 0.5.0 recorded no purge of a later step, and also set isPurged in a cancellation of all waiting
+        // tasks.
+        return task == null ? precedesPurge : task.record.isPurged && (precedesPurge || task.record.getStep() > 1);
     }
 
     /** Returns whether a purge has selected the task of {@code window}, and has not reached it yet. */

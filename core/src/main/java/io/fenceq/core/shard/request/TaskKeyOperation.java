@@ -55,6 +55,11 @@ abstract class TaskKeyOperation extends RequestOperation {
             else
                 failAfterCommit(
                         ErrorCode.TASK_NOT_FOUND, "taskKey=" + taskKey + " does not have orderingKey=" + orderingKey);
+        } else if (call.isInDoubt && !request.getRequest().hasGetTask()) {
+            failAfterCommit(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "taskKey=" + taskKey + " is not in queue=" + partition.getQueueName()
+                            + ", but an earlier try of this request can still arrive after its enqueue");
         } else {
             boolean isPartitioned = partition.getDescriptor().getGroup().getPartitionCount() > 1;
             failAfterCommit(

@@ -1,0 +1,89 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.core.environment.BrokerOptions;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.ListEventsResponse;
+import io.fenceq.protocol.v1.Response;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The memory and the response size of readers of a group with many partitions. */
+class FeedLimitTest {
+    private static final int PARTITION_COUNT = 1024;
+
+    @Test
+    void refusesLargeReadersBeyondTheBudgetUntilOthersHaveEnded() {
+        SingleBroker broker = createFeed(/* maxPendingBytes= */ 1 << 20);
+        broker.call("create_queue {queue: 'small' ordering_group: 'small'}");
+        broker.call("update_group {group: 'small' event_retention_millis: 60000}");
+        List<List<Response>> readers = Stream.generate(
+                        () -> broker.submit("list_events {group: 'payments' wait_millis: 20000}"))
+                .limit(10)
+                .toList();
+        broker.advanceMillis(1_000);
+
+        assertEquals(
+                List.of(ErrorCode.OVERLOADED, ErrorCode.OVERLOADED, ErrorCode.OVERLOADED),
+                readers.stream()
+                        .flatMap(List::stream)
+                        .map(response -> response.getProblem().getCode())
+                        .toList());
+        broker.call("list_events {group: 'small'}");
+        broker.enqueueTasks("charges", "account", "a");
+        for (List<Response> reader : readers.subList(0, 7))
+            assertEquals(1, broker.await(reader).getListEvents().getEventsCount());
+        assertEquals(
+                1,
+                broker.call("list_events {group: 'payments'}").getListEvents().getEventsCount());
+    }
+
+    @Test
+    void keepsAPageOfLargeEventsWithinItsLimit() {
+        SingleBroker broker = createFeed(/* maxPendingBytes= */ 64 << 20);
+        int taskCount = 4 * PARTITION_COUNT;
+        for (int index = 0; index < taskCount; index++) {
+            String key = "k".repeat(500) + index;
+            broker.enqueueTasks("charges", key, key);
+        }
+        for (var tasks = broker.leaseTasks(); !tasks.isEmpty(); tasks = broker.leaseTasks())
+            tasks.forEach(task -> broker.failTask(task, "permanent: true error: '" + "\uD83D\uDE00".repeat(512) + "'"));
+
+        int eventCount = 0;
+        var page = ListEventsResponse.newBuilder().setHasMore(true).build();
+        while (page.getHasMore()) {
+            page = broker.call("list_events {group: 'payments' page_size: 10000 cursor: '" + page.getCursor() + "'}")
+                    .getListEvents();
+            assertTrue(page.toBuilder().clearCursor().build().getSerializedSize() <= (3 << 20) + 2);
+            eventCount += page.getEventsCount();
+        }
+        assertEquals(4 * taskCount, eventCount);
+    }
+
+    private static SingleBroker createFeed(long maxPendingBytes) {
+        var broker = new SingleBroker(
+                new BrokerOptions(
+                        BrokerOptions.MAX_ID_BLOCK_SIZE,
+                        /* maxBatchBytes= */ 1 << 20,
+                        /* maxRequestsInFlight= */ 4,
+                        /* cacheBytes= */ 0,
+                        /* maxPageRows= */ 1024,
+                        /* maxIndexEntries= */ 65_536,
+                        /* maxCachedQueues= */ 100,
+                        /* maxPendingEnqueues= */ 32_768,
+                        maxPendingBytes,
+                        /* maxLeases= */ 65_536,
+                        /* loadResolution= */ 1_000,
+                        /* maxFullMeshSize= */ 16,
+                        /* filterBytes= */ 0),
+                /* gatewayCount= */ 1,
+                PARTITION_COUNT);
+        broker.call(
+                "create_queue {queue: 'charges' ordering_group: 'payments' partition_count: " + PARTITION_COUNT + "}");
+        broker.call("update_group {group: 'payments' event_retention_millis: 3600000}");
+        return broker;
+    }
+}

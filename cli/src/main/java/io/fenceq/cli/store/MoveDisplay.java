@@ -82,6 +82,12 @@ public final class MoveDisplay implements Rebalancer.Host, AutoCloseable {
     }
 
     @Override
+    public void onWaitingForBackup(int setIndex) {
+        System.out.println("Waiting until `backup follow` has read the last commits of replica set " + setIndex
+                + ". If a follower has stopped, start it; otherwise this wait ends 10 minutes after its stop.");
+    }
+
+    @Override
     public void close() {
         threads.shutdownNow();
     }

@@ -108,6 +108,11 @@ final class SimulatedCommand implements SlotStore, ShardStream, Rebalancer.Host 
     public void retainCommits(long readerId, int group, long logIndex) {}
 
     @Override
+    public boolean hasBackupHold(int group) {
+        return false;
+    }
+
+    @Override
     public Optional<List<LogPosition>> takeCut() {
         return Optional.empty();
     }

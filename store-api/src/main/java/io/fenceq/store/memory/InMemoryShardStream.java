@@ -216,6 +216,12 @@ public final class InMemoryShardStream implements ShardStream, SlotStore {
     }
 
     @Override
+    public boolean hasBackupHold(int group) {
+        return logs.get(group).retainedIndexesByReaderId.entrySet().stream()
+                .anyMatch(hold -> ShardStream.isBackupReader(hold.getKey()) && hold.getValue() != END_OF_LOG);
+    }
+
+    @Override
     public Optional<List<LogPosition>> takeCut() {
         if (random.nextInt(5) == 0) return Optional.empty();
         return Optional.of(IntStream.range(0, logs.size())

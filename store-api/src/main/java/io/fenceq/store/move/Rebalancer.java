@@ -39,7 +39,7 @@ public final class Rebalancer {
 
     private static final Duration LOAD_SAMPLE_DURATION = Duration.ofSeconds(1);
 
-    /** Lets brokers and backups leave an emptied set before its nodes are stopped. */
+    /** Lets brokers leave an emptied set before its nodes are stopped, and lets a backup that has just begun to read it ask for a hold. */
     private static final Duration REMOVAL_DELAY = Duration.ofSeconds(3);
 
     /** The process around a run. */
@@ -54,6 +54,9 @@ public final class Rebalancer {
 
         /** Receives the layout a few times a second. */
         void onProgress(StoreLayout layout);
+
+        /** Runs once if the removal of a set has to wait for a continuous backup. */
+        default void onWaitingForBackup(int setIndex) {}
     }
 
     private final SlotStore store;
@@ -239,6 +242,9 @@ public final class Rebalancer {
 
     private StoreLayout removeLeavingSets(StoreLayout balanced) throws IOException, InterruptedException {
         if (balanced.sets().stream().anyMatch(ReplicaSetEntry::isLeaving)) host.sleep(REMOVAL_DELAY);
+        for (ReplicaSetEntry set : balanced.sets()) {
+            if (set.isLeaving()) waitForBackups(balanced, set.index());
+        }
         StoreLayout layout = updateLayout(current -> {
             StoreLayout changed = current;
             for (ReplicaSetEntry set : current.sets()) {
@@ -251,6 +257,18 @@ public final class Rebalancer {
         });
         LayoutRow.writeCopies(store, layout);
         return layout;
+    }
+
+    /** A follower finds a shard's next location in the log of its previous one. The hold of a stopped follower expires. */
+    private void waitForBackups(StoreLayout layout, int setIndex) throws IOException, InterruptedException {
+        boolean hasReported = false;
+        for (int group : layout.listGroups()) {
+            while (layout.getSetIndex(group) == setIndex && mover.stream().hasBackupHold(group)) {
+                if (!hasReported) host.onWaitingForBackup(setIndex);
+                hasReported = true;
+                host.sleep(PUBLICATION_INTERVAL);
+            }
+        }
     }
 
     private StoreLayout updateLayout(LayoutRow.Change change) throws IOException, InterruptedException {

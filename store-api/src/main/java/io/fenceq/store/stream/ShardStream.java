@@ -62,8 +62,21 @@ public interface ShardStream extends AutoCloseable {
     /**
      * Asks the replicas of {@code group} to keep the commits after {@code logIndex}, instead of those of this reader's previous
      * call. They keep no more than for a replica that is down, and forget a reader that stops calling. It does not wait.
+     * {@link #END_OF_LOG} ends the hold.
      */
     void retainCommits(long readerId, int group, long logIndex);
+
+    /** Returns whether a continuous backup has asked for commits of {@code group}, and has neither ended that hold nor fallen silent. */
+    boolean hasBackupHold(int group) throws IOException, InterruptedException;
+
+    /** Returns the reader ID of the backup's follower with the positive {@code followerId}. Other readers have positive IDs. */
+    static long createBackupReaderId(long followerId) {
+        return Long.MIN_VALUE | followerId;
+    }
+
+    static boolean isBackupReader(long readerId) {
+        return readerId < 0;
+    }
 
     /**
      * Returns a position of each group of the current layout, or nothing if a leader did not answer in time. The positions include every commit that was

@@ -2,11 +2,14 @@ package io.fenceq.store.raft;
 
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.Handshake;
+import io.fenceq.transport.Purpose;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -16,8 +19,10 @@ import java.util.concurrent.locks.LockSupport;
 public final class ClientFilterProxy implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final ServerSocket listener;
+    private final Set<String> refusedCoordinatorNames = ConcurrentHashMap.newKeySet();
     private volatile boolean isDroppingClients;
     private volatile long clientDelayMillis;
+    private volatile long coordinatorDelayMillis;
     private volatile int bytesPerSecond = Integer.MAX_VALUE;
 
     public ClientFilterProxy(String address, String nodeAddress) throws IOException {
@@ -38,6 +43,16 @@ public final class ClientFilterProxy implements AutoCloseable {
     /** Delays each direction of a client's connection. */
     void setClientDelayMillis(long clientDelayMillis) {
         this.clientDelayMillis = clientDelayMillis;
+    }
+
+    /** Delays each direction of the connections on which other nodes coordinate cuts. */
+    void setCoordinatorDelayMillis(long coordinatorDelayMillis) {
+        this.coordinatorDelayMillis = coordinatorDelayMillis;
+    }
+
+    /** Closes the new connections of that node's coordinator of cuts. */
+    void refuseCoordinator(String nodeName) {
+        refusedCoordinatorNames.add(nodeName);
     }
 
     /** Limits each direction of each connection. */
@@ -61,16 +76,18 @@ public final class ClientFilterProxy implements AutoCloseable {
         try (source;
                 Socket node = new Socket(InetAddress.getLoopbackAddress(), nodePort)) {
             byte[] handshake = Handshake.readFrame(source.getInputStream());
-            boolean isClient = !StoreCluster.NODE_NAMES.contains(
-                    Handshake.decodeFrame(handshake).nodeName());
+            Handshake peer = Handshake.decodeFrame(handshake);
+            boolean isClient = !StoreCluster.NODE_NAMES.contains(peer.nodeName());
+            boolean isCoordinator = !isClient && peer.purpose() == Purpose.STORE_CLIENT;
+            if (isCoordinator && refusedCoordinatorNames.contains(peer.nodeName())) return null;
             node.getOutputStream().write(handshake);
-            startTask(() -> copyBytes(node, source, isClient));
-            return copyBytes(source, node, isClient);
+            startTask(() -> copyBytes(node, source, isClient, isCoordinator));
+            return copyBytes(source, node, isClient, isCoordinator);
         }
     }
 
     /** A stream that has lost bytes stays silent. */
-    private Void copyBytes(Socket source, Socket target, boolean isClient) throws IOException {
+    private Void copyBytes(Socket source, Socket target, boolean isClient, boolean isCoordinator) throws IOException {
         try (target) {
             target.setTcpNoDelay(true);
             byte[] buffer = new byte[1 << 16];
@@ -78,6 +95,7 @@ public final class ClientFilterProxy implements AutoCloseable {
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
                 hasLostBytes |= isClient && isDroppingClients;
                 if (isClient) LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(clientDelayMillis));
+                if (isCoordinator) LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(coordinatorDelayMillis));
                 if (!hasLostBytes) writeAtLimitedRate(target, buffer, length);
             }
             return null;

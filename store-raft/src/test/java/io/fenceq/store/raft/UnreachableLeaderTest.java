@@ -14,6 +14,7 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.client.RaftShardStream;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.store.stream.LogPosition;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader reaches its followers, but clients reach it late or not at all. */
 class UnreachableLeaderTest {
@@ -71,6 +74,46 @@ class UnreachableLeaderTest {
                 assertEquals(3, cut.orElseThrow().size());
             }
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void givesCutsAfterTheLatencyBetweenTheLeadersHasRisen(@TempDir Path directory) throws Exception {
+        try (var cluster = createCluster(directory, 1)) {
+            cluster.startAndInitialize();
+            try (var stream = RaftShardStream.connect(TransportSecurity.PLAINTEXT, cluster.getAddresses(), "test")) {
+                for (int count = 0; count < 20; count++)
+                    assertEquals(1, waitForCut(stream).size());
+                proxies.forEach(proxy -> proxy.setCoordinatorDelayMillis(25));
+                for (int count = 0; count < 3; count++)
+                    assertEquals(1, waitForCut(stream).size());
+            }
+        }
+    }
+
+    /** With one node that reaches every leader, or with none. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    @Timeout(60)
+    void givesCutsWhileTheFirstLeaderCannotReachAllLeaders(int refusedCount, @TempDir Path directory) throws Exception {
+        try (var cluster = createCluster(directory, 1)) {
+            cluster.startAndInitialize();
+            try (var stream = RaftShardStream.connect(TransportSecurity.PLAINTEXT, cluster.getAddresses(), "test")) {
+                int leaderIndex = findLeaderIndex();
+                for (int offset = 0; offset < refusedCount; offset++) {
+                    String name = NODE_NAMES.get((leaderIndex + offset) % NODE_NAMES.size());
+                    proxies.forEach(proxy -> proxy.refuseCoordinator(name));
+                }
+                for (int count = 0; count < 40; count++)
+                    assertEquals(1, waitForCut(stream).size());
+            }
+        }
+    }
+
+    private static List<LogPosition> waitForCut(RaftShardStream stream) throws Exception {
+        var cut = stream.takeCut();
+        while (cut.isEmpty()) cut = stream.takeCut();
+        return cut.orElseThrow();
     }
 
     @AfterEach

@@ -22,6 +22,7 @@ import io.fenceq.store.move.Rebalancer;
 import io.fenceq.store.move.ShardMover;
 import io.fenceq.store.stream.ImportProgress;
 import io.fenceq.store.stream.ShardImporter;
+import io.fenceq.store.stream.ShardStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,6 +103,20 @@ final class RebalancerTest implements Rebalancer.Host {
                 store.getCopy(plans.get(0).moves().get(0).target()).getLease()));
         assertEquals(store.locateShard(1), layout.getLocation(1));
         assertTrue(earlierStatesByShard.get(1).contains(describeRows(layout.getLocation(1))));
+    }
+
+    @Test
+    void removesASetOnlyAfterEveryBackupHasLeftIt() throws Exception {
+        long readerId = ShardStream.createBackupReaderId(1);
+        store.retainCommits(readerId, 0, 0);
+        store.retainCommits(readerId, 1, 0);
+        var remainingSleepCount = new AtomicInteger(1_000);
+        onSleep = () -> {
+            if (remainingSleepCount.decrementAndGet() == 0) store.retainCommits(readerId, 1, ShardStream.END_OF_LOG);
+        };
+
+        assertEquals(SET_COUNT - 1, changeSets(Set.of(), Set.of(1)).sets().size());
+        assertEquals(0, remainingSleepCount.get());
     }
 
     @Test

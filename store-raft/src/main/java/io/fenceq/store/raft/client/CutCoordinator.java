@@ -22,9 +22,6 @@ import java.util.stream.IntStream;
  * the reader. Runs on one event loop. See journal/continuous-backup.md.
  */
 public final class CutCoordinator {
-    /** A pause may last this much longer than the shortest round trip to the farthest leader. */
-    private static final long PAUSE_MARGIN_MILLIS = 20;
-
     /** The first round trips include the handshakes. */
     private static final int MIN_PROBE_COUNT = 4;
 
@@ -37,7 +34,7 @@ public final class CutCoordinator {
     private List<GroupLeader> leaders = List.of();
     private List<AdminConnection> connections = List.of();
     private long probeCount;
-    private long minRoundTripMillis;
+    private CutTimeout timeout = new CutTimeout();
     private boolean isBusy;
 
     public CutCoordinator(EventLoop eventLoop, TransportSecurity security, String nodeName) {
@@ -46,14 +43,13 @@ public final class CutCoordinator {
         this.nodeName = nodeName;
     }
 
-    /** Yields the position of each leader's group at one instant, or an empty list if one of them did not answer in time. */
-    public CompletableFuture<List<Position>> takeCut(List<GroupLeader> currentLeaders) {
+    public CompletableFuture<CutResult> takeCut(List<GroupLeader> currentLeaders) {
         checkArgument(
                 !currentLeaders.isEmpty() && currentLeaders.size() <= MAX_LEADER_COUNT,
                 "a cut needs 1 to %s leaders, but has %s",
                 MAX_LEADER_COUNT,
                 currentLeaders.size());
-        if (isBusy) return CompletableFuture.completedFuture(List.of());
+        if (isBusy) return CompletableFuture.completedFuture(CutResult.LATE);
         if (!currentLeaders.equals(leaders)) setLeaders(currentLeaders);
         isBusy = true;
         return probeLeaders()
@@ -61,7 +57,13 @@ public final class CutCoordinator {
                         arePunctual ? pauseLeaders() : CompletableFuture.completedFuture(List.<Position>of()))
                 .handle((positions, failure) -> {
                     isBusy = false;
-                    return failure == null && !positions.contains(Positions.ZERO) ? positions : List.of();
+                    if (failure != null) return CutResult.UNREACHABLE;
+                    if (positions.isEmpty() || positions.contains(Positions.ZERO)) {
+                        timeout.recordFailure();
+                        return CutResult.LATE;
+                    }
+                    timeout.recordCut();
+                    return new CutResult(positions, true);
                 });
     }
 
@@ -77,7 +79,7 @@ public final class CutCoordinator {
                 .toList();
         leaders = newLeaders;
         probeCount = 0;
-        minRoundTripMillis = Messages.MAX_CUT_PAUSE_MILLIS - PAUSE_MARGIN_MILLIS;
+        timeout = new CutTimeout();
         oldConnections.forEach(AdminConnection::close);
     }
 
@@ -86,21 +88,17 @@ public final class CutCoordinator {
         long startNanos = System.nanoTime();
         return callLeaders(Messages.FINISH_CUT, index -> 0, body -> true).thenCompose(unused -> {
             long roundTripMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-            minRoundTripMillis = Math.min(minRoundTripMillis, roundTripMillis);
+            timeout.recordRoundTrip(roundTripMillis);
             return ++probeCount < MIN_PROBE_COUNT
                     ? probeLeaders()
-                    : CompletableFuture.completedFuture(roundTripMillis < getPauseTimeoutMillis());
+                    : CompletableFuture.completedFuture(roundTripMillis < timeout.getMillis());
         });
     }
 
     private CompletableFuture<List<Position>> pauseLeaders() {
-        return callLeaders(Messages.START_CUT, index -> getPauseTimeoutMillis(), ByteBuf::readLong)
+        return callLeaders(Messages.START_CUT, index -> timeout.getMillis(), ByteBuf::readLong)
                 .thenCompose(pauseIds -> callLeaders(
                         Messages.FINISH_CUT, pauseIds::get, body -> Positions.of(body.readLong(), body.readLong())));
-    }
-
-    private long getPauseTimeoutMillis() {
-        return minRoundTripMillis + PAUSE_MARGIN_MILLIS;
     }
 
     /** {@code getArgument} maps a leader's index to the value that follows the group index in its request. */

@@ -6,6 +6,7 @@ import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.transport.Endpoint;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,13 @@ final class LeaderRouter {
     NodeConnection getLeader(int group) {
         Leader leader = leaderByGroup[group];
         return leader == null ? null : leader.node();
+    }
+
+    /** Returns the known replicas, ordered by their names. */
+    List<Endpoint> listReplicas() {
+        return nodeByEndpoint.keySet().stream()
+                .sorted(Comparator.comparing(Endpoint::name))
+                .toList();
     }
 
     /** Sends {@code frame} to every node that has answered on its current connection, and releases it. */

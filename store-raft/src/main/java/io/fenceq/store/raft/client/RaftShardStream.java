@@ -2,6 +2,7 @@ package io.fenceq.store.raft.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
@@ -11,12 +12,13 @@ import io.fenceq.store.ShardLocation;
 import io.fenceq.store.SlotStore;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.ExportChunk;
 import io.fenceq.store.raft.rpc.GroupLeader;
-import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.LoggedOperations;
 import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.store.raft.rpc.OperatorAction;
 import io.fenceq.store.raft.rpc.StreamChunk;
 import io.fenceq.store.stream.CommitPage;
 import io.fenceq.store.stream.LogPosition;
@@ -26,6 +28,7 @@ import io.fenceq.store.stream.StreamGapException;
 import io.fenceq.store.stream.StreamPosition;
 import io.fenceq.store.stream.StreamThrottle;
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.Frames;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
@@ -52,6 +55,7 @@ public final class RaftShardStream implements ShardStream {
     private final EventLoop eventLoop;
     private final ShardedStore store;
     private final SlotStore slotStore;
+    private final CutRouter cuts;
     private final Map<Long, Group> groupsByLogId = new ConcurrentHashMap<>();
 
     /** {@code seedAddresses} must satisfy {@link ClusterDiscovery}. */
@@ -66,7 +70,8 @@ public final class RaftShardStream implements ShardStream {
                     CompletableFuture.supplyAsync(
                                     () -> new ShardedStore(eventLoop, security, seedAddresses, clientName, layout),
                                     eventLoop)
-                            .join());
+                            .join(),
+                    new CutRouter(eventLoop, security, clientName));
             if (layout.version() == 0) stream.checkBinding();
             return stream;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -75,7 +80,8 @@ public final class RaftShardStream implements ShardStream {
         }
     }
 
-    private RaftShardStream(EventLoop eventLoop, ShardedStore store) {
+    private RaftShardStream(EventLoop eventLoop, ShardedStore store, CutRouter cuts) {
+        this.cuts = cuts;
         this.eventLoop = eventLoop;
         this.store = store;
         slotStore = new RetryingSlotStore(store, eventLoop);
@@ -84,6 +90,15 @@ public final class RaftShardStream implements ShardStream {
     /** Returns a store that shares this stream's connections and layout. */
     public SlotStore getSlotStore() {
         return slotStore;
+    }
+
+    /** Has a store node write an audit record with this process's identity. The action must not begin unless this returns. */
+    public void recordAction(OperatorAction action, String arguments) throws IOException, InterruptedException {
+        var unused = getGroup(0)
+                .callLeader(
+                        Messages.RECORD_ACTION,
+                        body -> Frames.writeString(Frames.writeString(body, action.name()), arguments),
+                        body -> true);
     }
 
     /** Returns the nodes of {@code set} as its leader knows them. */
@@ -200,30 +215,47 @@ public final class RaftShardStream implements ShardStream {
     public Optional<List<LogPosition>> takeCut() throws IOException, InterruptedException {
         readLayout();
         List<Group> groups = listGroups();
+        List<Position> entries;
         try {
-            List<GroupLeader> leaders = eventLoop
-                    .submit(() -> groups.stream()
-                            .flatMap(group -> Optional.ofNullable(store.findClientById(group.setId))
-                                    .flatMap(client -> client.findLeader(group.index))
-                                    .stream())
-                            .toList())
-                    .get();
-            if (leaders.size() < groups.size()) return Optional.empty();
-            return groups.get(0)
-                    .sendRequest(
-                            Messages.TAKE_CUT,
-                            body -> Lists.writeList(body, leaders, leader -> leader.encode(body)),
-                            body -> decodeCut(groups, body))
-                    .get();
-        } catch (ExecutionException timeout) {
-            return Optional.empty();
+            entries = CompletableFuture.completedFuture(groups)
+                    .thenComposeAsync(this::requestCut, eventLoop)
+                    .get()
+                    .positions();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e.getCause());
         }
+        if (entries.size() != groups.size()) return Optional.empty();
+        return Optional.of(Streams.zip(
+                        groups.stream(),
+                        entries.stream(),
+                        (group, entry) -> new LogPosition(group.logId, entry.getTerm(), entry.getIndex()))
+                .toList());
+    }
+
+    @Override
+    public boolean hasBackupHold(int groupIndex) throws IOException, InterruptedException {
+        return getGroup(groupIndex).callLeader(Messages.GET_BACKUP_HOLD, body -> {}, ByteBuf::readBoolean);
     }
 
     @Override
     public void close() {
+        eventLoop.execute(cuts::close);
         eventLoop.submit(store::close).awaitUninterruptibly();
         EventLoops.stopEventLoop(eventLoop);
+    }
+
+    /** Runs on the event loop. */
+    private CompletableFuture<CutResult> requestCut(List<Group> groups) {
+        List<GroupLeader> leaders = new ArrayList<>();
+        List<GroupLeader> nodes = new ArrayList<>();
+        for (Group group : groups) {
+            RaftStoreClient client = store.findClientById(group.setId);
+            Optional<GroupLeader> leader = client == null ? Optional.empty() : client.findLeader(group.index);
+            if (client == null || leader.isEmpty()) return CompletableFuture.completedFuture(CutResult.LATE);
+            leaders.add(leader.orElseThrow());
+            if (group.index == 0) nodes.addAll(client.listReplicas());
+        }
+        return cuts.takeCut(Objects.requireNonNull(store.findClientById(groups.get(0).setId)), leaders, nodes);
     }
 
     private @Nullable Group findGroup(int groupIndex) {
@@ -273,12 +305,6 @@ public final class RaftShardStream implements ShardStream {
             if (LayoutRow.isBoundToOtherStore(lease, layout.clusterId()))
                 throw ShardedStore.createBindingError(layout, set.index());
         }
-    }
-
-    private static Optional<List<LogPosition>> decodeCut(List<Group> groups, ByteBuf body) {
-        if (body.readInt() != groups.size()) return Optional.empty();
-        return Optional.of(
-                groups.stream().map(group -> group.decodePosition(body)).toList());
     }
 
     private final class Group {

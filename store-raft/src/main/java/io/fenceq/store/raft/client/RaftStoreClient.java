@@ -243,6 +243,13 @@ public final class RaftStoreClient implements Store {
                 .map(node -> new GroupLeader(node.getEndpoint(), layout.clusterId(), group));
     }
 
+    /** Returns each replica as a destination of requests for group 0. */
+    List<GroupLeader> listReplicas() {
+        return router.listReplicas().stream()
+                .map(replica -> new GroupLeader(replica, layout.clusterId(), 0))
+                .toList();
+    }
+
     /** Ends the pending requests as if their timeouts had passed. */
     void timeOutRequests() {
         Map.copyOf(pendingById).forEach((requestId, request) -> {

@@ -7,6 +7,7 @@ import io.fenceq.store.move.NewReplicaSet;
 import io.fenceq.store.move.Rebalancer;
 import io.fenceq.store.move.ShardMover;
 import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.rpc.OperatorAction;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -63,6 +64,8 @@ public final class ReplicaSetAdmin implements AutoCloseable {
             setsById.putIfAbsent(set.id(), set);
         }
         for (NewReplicaSet set : setsById.values()) set.checkUnused(stream.getSlotStore(), layout);
+        stream.recordAction(
+                OperatorAction.CHANGE_REPLICA_SETS, "added=" + addedAddresses + " removed=" + removedIndexes);
         stream.getSlotStore().adoptLayout(layout);
         var random = new SecureRandom();
         var mover = new ShardMover(stream.getSlotStore(), stream, () -> random.nextLong(2, Long.MAX_VALUE));

@@ -5,6 +5,7 @@ import io.fenceq.store.stream.StreamGapException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The committed entries of one replica's log, for readers outside the group. Every method is thread-safe. */
 public interface CommittedLog {
@@ -29,4 +30,7 @@ public interface CommittedLog {
 
     /** Keeps the entries from {@code index} on, within the limit for a replica that is down. */
     void holdEntries(long readerId, long index);
+
+    /** Yields whether a continuous backup has such a hold. */
+    CompletableFuture<Boolean> hasBackupHold();
 }

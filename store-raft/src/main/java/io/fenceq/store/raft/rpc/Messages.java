@@ -76,9 +76,19 @@ public final class Messages {
 
     /**
      * Request to any replica: a group index (4 bytes) that only routes it, and a list of {@link GroupLeader}s, to which the node sends
-     * {@link #START_CUT} and {@link #FINISH_CUT}. The reply is a list of their terms (8 bytes) and indexes (8), which is empty after a failure.
+     * {@link #START_CUT} and {@link #FINISH_CUT}. The reply is a list of their terms (8 bytes) and indexes (8), which is empty after a failure,
+     * and whether every leader has answered (1 byte).
      */
     public static final byte TAKE_CUT = 50;
+
+    /** Request to a leader: a group index (4 bytes). The reply tells whether a continuous backup holds the group's log (1 byte). */
+    public static final byte GET_BACKUP_HOLD = 53;
+
+    /**
+     * Request: a group index (4 bytes) that only routes it, the name of an {@link OperatorAction} and its arguments (strings). The node
+     * writes an audit record, and the reply is empty.
+     */
+    public static final byte RECORD_ACTION = 54;
 
     /** Request to a leader: a group index (4 bytes). The reply is the term (8 bytes) and index (8) of its last committed entry. */
     public static final byte READ_END_POSITION = 40;

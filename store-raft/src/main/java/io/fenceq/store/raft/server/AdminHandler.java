@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.server;
 
+import static com.google.common.base.CaseFormat.LOWER_CAMEL;
+import static com.google.common.base.CaseFormat.UPPER_UNDERSCORE;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
@@ -9,6 +11,7 @@ import io.fenceq.store.raft.rpc.ExportChunk;
 import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.store.raft.rpc.OperatorAction;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
@@ -63,6 +66,13 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
                                 .addKeyValue("removed", removedNames)
                                 .log("Operator action"));
                 replyWhenDone(connection, requestId, change, (result, output) -> {});
+            }
+            case Messages.RECORD_ACTION -> {
+                OperatorAction action = OperatorAction.valueOf(Frames.readString(body.skipBytes(Integer.BYTES)));
+                startAuditRecord(connection, UPPER_UNDERSCORE.to(LOWER_CAMEL, action.name()), null)
+                        .addKeyValue("arguments", Frames.readString(body))
+                        .log("Operator action");
+                connection.send(startResult(requestId));
             }
             case Messages.COMPARE_CHECKSUMS ->
                 replyWhenDone(

@@ -250,6 +250,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                         Messages.READ_COMMITS,
                         Messages.RETAIN_COMMITS,
                         Messages.TAKE_CUT,
+                        Messages.GET_BACKUP_HOLD,
                         Messages.READ_END_POSITION,
                         Messages.START_CUT,
                         Messages.FINISH_CUT -> {

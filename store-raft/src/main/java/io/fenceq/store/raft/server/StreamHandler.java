@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.raft.client.CutCoordinator;
+import io.fenceq.store.raft.client.CutResult;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.consensus.CommittedLog;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
@@ -45,6 +46,12 @@ final class StreamHandler implements AutoCloseable {
 
     /** A reader has one page outstanding. One that has stopped receiving gets no further pages. */
     private static final int MAX_UNSENT_BYTES = 2 * ShardStream.PAGE_BYTES;
+
+    /** A response covers up to this many pages of the log while they have little of the reader's shards. */
+    private static final int MAX_SCANNED_PAGE_COUNT = 16;
+
+    /** An estimate. */
+    private static final int OPERATION_HEADER_BYTES = 64;
 
     private final StoreHost host;
     private final List<GroupReplica> groups;
@@ -90,6 +97,9 @@ final class StreamHandler implements AutoCloseable {
                         .writeLong(entry.getTerm())
                         .writeLong(entry.getIndex()));
             }
+            case Messages.GET_BACKUP_HOLD ->
+                AdminHandler.replyWhenDone(
+                        connection, requestId, log.hasBackupHold(), (isHeld, output) -> output.writeBoolean(isHeld));
             case Messages.START_CUT ->
                 connection.send(
                         Messages.startFrame(Messages.RESULT, requestId).writeLong(startCut(group, body.readLong())));
@@ -105,7 +115,7 @@ final class StreamHandler implements AutoCloseable {
                 connection,
                 requestId,
                 coordinator.takeCut(Lists.readList(body, () -> GroupLeader.decode(body))),
-                (entries, output) -> Lists.writeList(output, entries, entry -> writePosition(entry, output)));
+                CutResult::encode);
     }
 
     private static void writePosition(Position entry, ByteBuf output) {
@@ -148,18 +158,29 @@ final class StreamHandler implements AutoCloseable {
     }
 
     private static LoggedOperations readOperations(CommittedLog log, Position after, long maxIndex, BitSet shards) {
-        CommittedLog.Page page;
-        try {
-            page = log.readEntries(after, maxIndex, ShardStream.PAGE_BYTES);
-        } catch (StreamGapException e) {
-            return LoggedOperations.createGap(String.valueOf(e.getMessage()));
-        } catch (IOException e) {
-            throw new CompletionException(e);
-        }
         List<WriteOperation> operations = new ArrayList<>();
-        for (ByteBuffer command : page.commands()) {
-            for (WriteOperation operation : WriteCodec.decodeRequest(Unpooled.wrappedBuffer(command))) {
-                if (shards.get(operation.shard())) operations.add(operation);
+        CommittedLog.Page page = new CommittedLog.Page(List.of(), after, true);
+        int byteCount = 0;
+        for (int pageCount = 0;
+                pageCount < MAX_SCANNED_PAGE_COUNT && page.hasMore() && byteCount < ShardStream.PAGE_BYTES / 2;
+                pageCount++) {
+            try {
+                page = log.readEntries(page.lastEntry(), maxIndex, ShardStream.PAGE_BYTES - byteCount);
+            } catch (IOException e) {
+                // The reader's next request gets the failure.
+                if (pageCount > 0) break;
+                if (e instanceof StreamGapException) return LoggedOperations.createGap(String.valueOf(e.getMessage()));
+                throw new CompletionException(e);
+            }
+            for (ByteBuffer command : page.commands()) {
+                for (WriteOperation operation : WriteCodec.decodeRequest(Unpooled.wrappedBuffer(command))) {
+                    if (!shards.get(operation.shard())) continue;
+                    operations.add(operation);
+                    byteCount += OPERATION_HEADER_BYTES
+                            + (operation instanceof WriteOperation.Commit commit
+                                    ? commit.mutations().getByteCount()
+                                    : 0);
+                }
             }
         }
         return new LoggedOperations(

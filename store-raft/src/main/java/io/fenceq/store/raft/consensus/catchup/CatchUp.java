@@ -64,13 +64,17 @@ public final class CatchUp {
             if (!member.equals(nodeName)) retention.recordMember(member);
         }
         retention.recordStatuses(statusByPeer);
-        holdFile.onTick(retention.getExtendedHolds());
+        holdFile.onTick(retention::createHoldRecord);
         server.onTick(own, statusByPeer);
         if (!server.isHoldingLog() && !copier.isCopying()) retention.startSnapshotIfDue(own.getAppliedIndex());
     }
 
     public void holdLogForReader(long readerId, long index) {
         retention.holdLogForReader(readerId, index);
+    }
+
+    public boolean hasBackupHold() {
+        return retention.hasBackupHold();
     }
 
     private void updateStatus() {

@@ -7,7 +7,9 @@ import com.google.common.collect.Maps;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.HoldLogRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.LogHold;
+import io.fenceq.store.raft.consensus.ConsensusProto.LogHoldRecord;
 import io.fenceq.store.raft.consensus.common.Ticks;
+import io.fenceq.store.stream.ShardStream;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -62,12 +64,24 @@ public final class LogRetention {
         return Math.max(startedSnapshotIndex, log.getSnapshotIndex());
     }
 
-    Map<String, LogHold> getExtendedHolds() {
-        return Maps.filterValues(holdsByPeer, hold -> hold.getExtraBytes() > 0);
+    /** Returns the holds that must outlast a restart. */
+    LogHoldRecord createHoldRecord() {
+        return LogHoldRecord.newBuilder()
+                .putAllHoldsByPeer(Maps.filterValues(holdsByPeer, hold -> hold.getExtraBytes() > 0))
+                .putAllIndexesByReaderId(Maps.transformValues(
+                        holdsByReaderId, reader -> reader.hold().getIndex()))
+                .build();
     }
 
-    void restoreHolds(Map<String, LogHold> savedHolds) {
-        holdsByPeer.putAll(savedHolds);
+    void restoreHolds(LogHoldRecord saved) {
+        holdsByPeer.putAll(saved.getHoldsByPeerMap());
+        // The reader may have advanced, and the log may have been truncated, since the record was saved.
+        saved.getIndexesByReaderIdMap()
+                .forEach((readerId, index) -> holdLogForReader(readerId, Math.max(index, log.getFirstIndex())));
+    }
+
+    boolean hasBackupHold() {
+        return holdsByReaderId.keySet().stream().anyMatch(ShardStream::isBackupReader);
     }
 
     /** Until a member has answered, it may need the whole log. */
@@ -111,6 +125,10 @@ public final class LogRetention {
     }
 
     void holdLogForReader(long readerId, long index) {
+        if (index == ShardStream.END_OF_LOG) {
+            holdsByReaderId.remove(readerId);
+            return;
+        }
         if (holdsByReaderId.size() == MAX_READER_COUNT && !holdsByReaderId.containsKey(readerId)) return;
         holdsByReaderId.put(
                 readerId, new ReaderHold(LogHold.newBuilder().setIndex(index).build(), tickCount + PEER_TIMEOUT_TICKS));

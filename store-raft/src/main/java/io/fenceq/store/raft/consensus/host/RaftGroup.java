@@ -404,10 +404,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     public Optional<CommittedLog> findCommittedLog() {
         return Optional.ofNullable(running)
                 .map(current -> new StoredCommittedLog(
-                        files.getStorage(),
-                        leadership,
-                        (readerId, index) ->
-                                context.runOnEventLoop(() -> current.catchUp().holdLogForReader(readerId, index))));
+                        files.getStorage(), leadership, current.catchUp(), context::runOnEventLoop));
     }
 
     @Override

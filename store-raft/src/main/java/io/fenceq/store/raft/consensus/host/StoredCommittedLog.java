@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import io.fenceq.store.raft.consensus.CommittedLog;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
+import io.fenceq.store.raft.consensus.catchup.CatchUp;
 import io.fenceq.store.raft.consensus.commit.EntryReader;
 import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.election.Leadership;
@@ -13,10 +14,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Reads committed entries from the files of a running replica. */
-record StoredCommittedLog(GroupStorage storage, Leadership leadership, BiConsumer<Long, Long> holdRecorder)
+record StoredCommittedLog(GroupStorage storage, Leadership leadership, CatchUp catchUp, Executor eventLoop)
         implements CommittedLog {
     @Override
     public Position getCommittedEntry() {
@@ -64,7 +66,12 @@ record StoredCommittedLog(GroupStorage storage, Leadership leadership, BiConsume
 
     @Override
     public void holdEntries(long readerId, long index) {
-        holdRecorder.accept(readerId, index);
+        eventLoop.execute(() -> catchUp.holdLogForReader(readerId, index));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasBackupHold() {
+        return CompletableFuture.supplyAsync(catchUp::hasBackupHold, eventLoop);
     }
 
     private boolean isLeaderOf(long term) {

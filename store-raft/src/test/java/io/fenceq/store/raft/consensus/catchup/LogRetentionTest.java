@@ -8,6 +8,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.HoldLogRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.LogHold;
 import io.fenceq.store.raft.consensus.common.Positions;
+import io.fenceq.store.stream.ShardStream;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -16,10 +17,7 @@ final class LogRetentionTest {
             new CatchUpLimits(10 * SimulatedLog.ENTRY_BYTES, 40 * SimulatedLog.ENTRY_BYTES, 1);
 
     private final SimulatedLog log = new SimulatedLog();
-    private final LogRetention retention = new LogRetention(log, LIMITS, onDone -> {
-        log.setSnapshot(log.lastIndex);
-        onDone.run();
-    });
+    private LogRetention retention = createRetention();
 
     @Test
     void keepsTheBaseLimitForAReplicaThatIsDown() {
@@ -54,6 +52,22 @@ final class LogRetentionTest {
     }
 
     @Test
+    void keepsTheHoldOfABackupThroughARestartUntilItsEnd() {
+        long readerId = ShardStream.createBackupReaderId(1);
+        retention.holdLogForReader(readerId, 5);
+        retention.holdLogForReader(2, 30);
+        var saved = retention.createHoldRecord();
+        retention = createRetention();
+        retention.restoreHolds(saved);
+        appendThrough(44);
+        assertTrue(log.canSendEntriesAfter(5));
+        assertTrue(retention.hasBackupHold());
+
+        retention.holdLogForReader(readerId, ShardStream.END_OF_LOG);
+        assertFalse(retention.hasBackupHold());
+    }
+
+    @Test
     void forgetsASilentReader() {
         retention.holdLogForReader(1, 5);
         for (int tick = 0; tick < LogRetention.PEER_TIMEOUT_TICKS; tick++) retention.recordStatuses(Map.of());
@@ -72,5 +86,12 @@ final class LogRetentionTest {
 
     private void appendThrough(long index) {
         while (log.lastIndex < index) retention.startSnapshotIfDue(++log.lastIndex);
+    }
+
+    private LogRetention createRetention() {
+        return new LogRetention(log, LIMITS, onDone -> {
+            log.setSnapshot(log.lastIndex);
+            onDone.run();
+        });
     }
 }

@@ -398,6 +398,19 @@ tests:
       - {series: 'fenceq_store_read_timeouts_total{job="fenceq"}', values: 0+0x20 3+3x20}
       - {series: 'fenceq_store_read_latency_seconds_count{job="fenceq"}', values: 100+1x41}
     alert_rule_test: [{eval_time: 8m, alertname: FenceqStoreUnavailable, exp_alerts: []}]
+  # No scrape of the follower has succeeded, as with a certificate that lacks its address.
+  - interval: 15s
+    input_series:
+      - {series: 'up{job="fenceq-backup", instance="a"}', values: 0+0x20}
+      - {series: 'up{job="database", instance="b"}', values: 0+0x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: FenceqBackupLagging
+        exp_alerts:
+          - exp_labels: {job: fenceq-backup, severity: critical}
+            exp_annotations:
+              summary: "The continuous backup has no cut of the last minute."
+              runbook: docs/runbook.md#fenceqbackuplagging
   # The follower stops after five minutes, without ever having had a gap.
   - interval: 15s
     input_series:

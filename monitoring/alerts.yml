@@ -145,9 +145,13 @@ groups:
         annotations:
           summary: "Less than 20% of the disk of store replica {{ $labels.replica }} is free."
           runbook: docs/runbook.md#fenceqstoredisklow
-      # The range keeps the last value of a follower that no longer answers.
+      # The range keeps the last value of a follower that no longer answers. A follower that has not been scraped for a day,
+      # or ever, has only the series `up`, which the name of its job must identify.
       - alert: FenceqBackupLagging
-        expr: time() - max by (job) (max_over_time(fenceq_backup_last_cut_timestamp_seconds[1d])) > 60
+        expr: >-
+          time() - max by (job) (max_over_time(fenceq_backup_last_cut_timestamp_seconds[1d])) > 60
+          or (max by (job) (up{job=~"(fenceq[-_].*)?(backup|follower|standby)([-_].*)?"}) == 0
+            unless max by (job) (max_over_time(fenceq_backup_last_cut_timestamp_seconds[1d])))
         for: 1m
         labels: {severity: critical}
         annotations:

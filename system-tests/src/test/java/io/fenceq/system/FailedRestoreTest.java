@@ -80,6 +80,28 @@ class FailedRestoreTest {
 
     @Test
     @RequiresPostgres
+    void refusedPromotionLeavesAnEmptyDatabaseEmpty() throws Exception {
+        try (var server = new LocalPostgres()) {
+            server.startAsPrimary();
+            runCommand(
+                            "backup",
+                            "promote",
+                            "--store=" + server.getUrl("postgres"),
+                            "--source-stopped",
+                            directory.toString())
+                    .assertFailure("holds no cluster");
+
+            try (var connection = server.openConnection("postgres");
+                    var statement = connection.createStatement()) {
+                assertFalse(statement
+                        .executeQuery("SELECT 1 FROM pg_namespace WHERE nspname = 'fenceq'")
+                        .next());
+            }
+        }
+    }
+
+    @Test
+    @RequiresPostgres
     void stopsBrokerBeforeItJoinsOrTakesShardsFromRestore() throws Exception {
         try (var server = new LocalPostgres()) {
             server.startAsPrimary();

@@ -49,6 +49,10 @@ final class FollowerProcess implements AutoCloseable {
         return CommandOutcome.runProcess(new ProcessBuilder(limited));
     }
 
+    void addArguments(List<String> arguments) {
+        command.addAll(arguments);
+    }
+
     void startProcess() throws IOException {
         process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
@@ -22,6 +25,7 @@ import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 /** The backup and recovery commands, on stores of several replica sets that require TLS. */
 @Timeout(300)
@@ -98,6 +103,61 @@ class ReplicaSetsBackupTest {
         assertTrue(readLease(oldStore, 1).epoch() > Integer.MAX_VALUE);
     }
 
+    @Test
+    void restoresIntoANewStoreWithAnAddedSetAndAuditsTheCommands() throws Exception {
+        var auditLog = (Logger) LoggerFactory.getLogger("io.fenceq.audit");
+        var records = new ListAppender<ILoggingEvent>();
+        records.start();
+        auditLog.addAppender(records);
+        try {
+            String oldOption = "--store=" + startSets("old", 1).get(0);
+            String file = directory.resolve("backup").toString();
+            runWithTls("backup", "create", oldOption, file).assertSuccess("0 rows");
+            String address = startSets("new", 1).get(0);
+            String addedAddress = startSets("added", 1).get(0);
+            runWithTls("store", "replica-sets", "--address=" + address, "--add=" + addedAddress)
+                    .assertSuccess("Moving");
+
+            runWithTls("backup", "restore", "--store=" + address, file + "-mistyped")
+                    .assertFailure("mistyped");
+            runWithTls("backup", "restore", "--store=" + address, file).assertSuccess("Restored");
+            runWithTls("backup", "restore", "--store=" + address, file).assertFailure("not empty");
+
+            Path continuous = Files.createDirectory(directory.resolve("continuous"));
+            try (var follower = new FollowerProcess(directory, "--store=" + address, continuous.toString())) {
+                follower.addArguments(listTlsOptions());
+                follower.startProcess();
+                while (CommandOutcome.runCommand("backup", "verify", continuous.toString())
+                                .exitStatus()
+                        != 0) Thread.sleep(100);
+                runWithTls("store", "replica-sets", "--address=" + address, "--remove=1")
+                        .assertSuccess("Moving");
+                runWithTls("backup", "switchover", "--store=" + address, continuous.toString())
+                        .assertSuccess("final cut");
+            }
+            runWithTls("backup", "promote", oldOption, continuous.toString()).assertFailure("not a standby");
+        } finally {
+            auditLog.detachAppender(records);
+        }
+
+        List<Object> operations = records.list.stream()
+                .map(record -> record.getKeyValuePairs().get(0).value)
+                .filter(operation -> !List.of("initializeCluster", "exportData", "streamData")
+                        .contains(operation))
+                .toList();
+        assertEquals(List.of("changeReplicaSets", "changeReplicaSets", "switchover", "promoteStandby"), operations);
+    }
+
+    @Test
+    void followersRefuseAnUnprotectedPortBeyondLoopback() throws Exception {
+        for (List<String> command : List.of(List.of("backup", "follow"), List.of("backup", "restore", "--follow"))) {
+            List<String> arguments = new ArrayList<>(command);
+            arguments.addAll(List.of(
+                    "--store=" + LoopbackPorts.reserveAddress(), "--http-listen=0.0.0.0:0", directory.toString()));
+            CommandOutcome.runCommand(arguments.toArray(String[]::new)).assertFailure("is not a loopback address");
+        }
+    }
+
     private List<String> startSets(String storeName, int setCount) throws Exception {
         List<String> addresses = new ArrayList<>();
         for (int index = 0; index < setCount; index++) {
@@ -120,11 +180,16 @@ class ReplicaSetsBackupTest {
                 RaftStoreClient.connect(eventLoop, security, addresses, "test").join(), eventLoop);
     }
 
+    private List<String> listTlsOptions() {
+        return List.of(
+                "--tls-ca=" + directory.resolve("ca.crt"),
+                "--tls-cert=" + directory.resolve("node.crt"),
+                "--tls-key=" + directory.resolve("node.key"));
+    }
+
     private CommandOutcome runWithTls(String... arguments) throws Exception {
         List<String> command = new ArrayList<>(List.of(arguments));
-        command.add("--tls-ca=" + directory.resolve("ca.crt"));
-        command.add("--tls-cert=" + directory.resolve("node.crt"));
-        command.add("--tls-key=" + directory.resolve("node.key"));
+        command.addAll(listTlsOptions());
         return CommandOutcome.runCommand(command.toArray(String[]::new));
     }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.cli.backup.BackupSummary;
 import io.fenceq.client.ClientOptions;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
@@ -53,11 +54,16 @@ class SwitchoverTest {
                 if (isLossless) {
                     runCommand("backup", "switchover", sourceOption, backup).assertSuccess("The final cut");
                     assertTrue(source.waitForBrokerExit().contains("has ended this store"));
+                    Instant endTime = Instant.now();
+                    Path file = directory.resolve("file");
+                    runCommand("backup", "create", sourceOption, file.toString())
+                            .assertSuccess("1 queues");
+                    assertTrue(BackupSummary.verifyFile(file).createdAt().isBefore(endTime));
                 } else {
                     source.killBroker();
                 }
                 assertThrows(FenceqException.class, () -> client.enqueueTask("payments", REFUND));
-                runCommand("backup", "promote", targetOption, backup, "--source-stopped")
+                runCommand("backup", "promote", targetOption, backup, "--source-stopped=" + !isLossless)
                         .assertSuccess(isLossless ? "Nothing is lost" : "whose last cut");
                 target.startBroker();
                 createQueue(target);

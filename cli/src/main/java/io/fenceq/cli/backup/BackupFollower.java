@@ -12,16 +12,19 @@ import io.fenceq.store.stream.ShardStream;
 import io.fenceq.store.stream.StreamGapException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -67,6 +70,18 @@ final class BackupFollower {
     private final int shardCount;
     private final List<Segment.ShardMutations> records = new ArrayList<>();
     private final NavigableMap<Long, Instant> firstCutEndsByBaseNumber = new TreeMap<>();
+    private final long followerId;
+
+    /** The ID under which the store keeps commits: that of the directory's last file, so that a restart finds the hold. */
+    private long holderId;
+
+    /** The files of earlier processes that the next cut needs, and that this one has not read yet, by their numbers. */
+    private final NavigableMap<Long, Path> unverifiedFilesByNumber = new TreeMap<>();
+
+    /** The last file that is known to be missing or damaged, or 0. Only the cuts of a later base can be restored. */
+    private long damagedNumber;
+
+    private boolean hasReportedUnfinishedRestore;
     private FollowerState state;
     private long recordBytes;
     private int shardsPerRead = 1;
@@ -75,6 +90,9 @@ final class BackupFollower {
 
     /** {@link SegmentHeader#baseNumber}. */
     private long completeBaseNumber;
+
+    /** The base of the last reported cut. */
+    private long reportedBaseNumber;
 
     private long lastCutMillis;
     private volatile Status status = new Status(0, 0, true);
@@ -94,9 +112,17 @@ final class BackupFollower {
         this.reporter = reporter;
         shardCount = stream.getLayout().getShardCount();
         state = new FollowerState(stream.getLayout().clusterId());
-        List<Long> numbers = directory.listNumbers();
-        if (numbers.isEmpty()) startBase();
-        else loadState(numbers.get(0), numbers.get(numbers.size() - 1));
+        List<SegmentChain> chains = directory.listChains();
+        if (chains.isEmpty()) {
+            followerId = SegmentDirectory.createFollowerId(0, clock.millis());
+            holderId = followerId;
+            previousChecksum = followerId;
+            startBase();
+        } else {
+            loadState(chains.get(0));
+            followerId = SegmentDirectory.createFollowerId(holderId, clock.millis());
+            if (holderId == SegmentDirectory.UNNAMED_FOLLOWER_ID) holderId = followerId;
+        }
         // On a full disk, no cut could be written first.
         if (lastCutMillis > 0)
             deleteUnneededSegments(Instant.ofEpochMilli(lastCutMillis).minus(limits.retention()));
@@ -109,7 +135,12 @@ final class BackupFollower {
         return status;
     }
 
-    boolean hasCompleteBase() {
+    /** Returns whether a cut only needs the leaders' answers. */
+    boolean isReadyForCut() {
+        return hasCompleteBase() && state.unfinishedShards.isEmpty();
+    }
+
+    private boolean hasCompleteBase() {
         return completeBaseNumber > 0;
     }
 
@@ -123,15 +154,47 @@ final class BackupFollower {
         return runOrRestart(() -> state.shards.readNextPages(stream, this::addCommits));
     }
 
-    /** Ends the segment with a cut. Returns false, and does not end it, without a complete base or if the store gives no cut now. */
+    /** Checks one file that an earlier process has written, and begins a new base if it is damaged. Returns false if none is left. */
+    boolean verifyNextFile() {
+        unverifiedFilesByNumber.headMap(completeBaseNumber).clear();
+        Map.Entry<Long, Path> file = unverifiedFilesByNumber.pollLastEntry();
+        if (file == null) return false;
+        try {
+            var unused = Segment.readFile(file.getValue());
+        } catch (IOException e) {
+            replaceDamagedBase(file.getKey(), e);
+        }
+        return true;
+    }
+
+    /**
+     * Ends the segment with a cut. Returns false, and does not end it, without a complete base, during a restore into the store, or if
+     * the store gives no cut now.
+     */
     boolean writeCut() throws IOException, InterruptedException {
         if (!hasCompleteBase()) return false;
-        Instant start = Instant.ofEpochMilli(clock.millis());
+        if (!state.unfinishedShards.isEmpty()) {
+            if (!hasReportedUnfinishedRestore)
+                reporter.accept(
+                        "The store is a standby, or its restore has not finished. Cuts follow once brokers can use it.");
+            hasReportedUnfinishedRestore = true;
+            applyRetention(clock.instant());
+            return false;
+        }
+        long startMillis = clock.millis();
+        StoreLayout earlierLayout = stream.getLayout();
         Optional<List<LogPosition>> positions = stream.takeCut();
         if (positions.isEmpty()) return false;
-        var cut = new SegmentHeader.Cut(start, Instant.ofEpochMilli(clock.millis() + 1));
+        Instant end = Instant.ofEpochMilli(clock.millis() + 1);
+        StoreLayout layout = stream.getLayout();
         return runOrRestart(() -> {
             if (!state.shards.readThroughCut(stream, positions.orElseThrow(), this::addCommits)) return false;
+            // The cut has the seal of every move that was published before it. Only a recovery moves a shard without
+            // one.
+            if (state.shards.isBehindLayout(earlierLayout))
+                throw new StreamGapException("a recovery has replaced the copy of a shard that had moved");
+            if (state.shards.isBehindLayout(layout) || !state.unfinishedShards.isEmpty()) return false;
+            var cut = new SegmentHeader.Cut(Instant.ofEpochMilli(Math.min(startMillis, state.endOfHistoryMillis)), end);
             writeSegment(cut);
             finishCut(cut);
             return true;
@@ -143,32 +206,48 @@ final class BackupFollower {
         writeSegment(null);
     }
 
-    private void loadState(long firstNumber, long lastNumber) throws IOException {
-        Segment.Summary last = directory.readSummary(lastNumber);
-        FollowerState saved = Segment.readFile(directory.getFile(lastNumber)).state();
+    private void loadState(SegmentChain chain) throws IOException {
+        long lastNumber = chain.getLastNumber();
+        Segment.Summary last = chain.readSummary(lastNumber);
+        FollowerState saved = chain.readSegment(lastNumber).state();
         if (saved.clusterId != state.clusterId)
             throw new IOException(directory.path() + " has the backup of another store; use a new directory");
         state = saved;
+        holderId = chain.getFollowerId(lastNumber);
         nextNumber = lastNumber + 1;
         previousChecksum = last.checksum();
         completeBaseNumber = last.header().baseNumber();
         reporter.accept("Continuing after segment " + lastNumber + ".");
 
         long firstNeededNumber = hasCompleteBase() ? completeBaseNumber : state.baseNumber;
-        long lowestNumber = Math.min(firstNumber, firstNeededNumber);
+        long lowestNumber = Math.min(chain.getFirstNumber(), firstNeededNumber);
         for (long number = lastNumber; number >= lowestNumber; number--) {
             SegmentHeader header;
             try {
-                header = directory.readHeader(number, number < firstNeededNumber ? lowestNumber : firstNeededNumber);
+                header = chain.readHeader(number, number < firstNeededNumber ? lowestNumber : firstNeededNumber);
             } catch (IOException e) {
-                if (number >= firstNeededNumber) restartAfterGap(String.valueOf(e.getMessage()));
+                if (number >= firstNeededNumber) replaceDamagedBase(number, e);
                 return;
             }
+            if (number >= firstNeededNumber) unverifiedFilesByNumber.put(number, chain.getFile(number));
             SegmentHeader.Cut cut = header.cut();
             if (cut == null) continue;
             firstCutEndsByBaseNumber.put(header.baseNumber(), cut.end());
-            if (lastCutMillis == 0) lastCutMillis = cut.start().toEpochMilli();
+            lastCutMillis = Math.max(lastCutMillis, cut.start().toEpochMilli());
+            reportedBaseNumber = Math.max(reportedBaseNumber, header.baseNumber());
         }
+    }
+
+    /** The commits continue, because a standby may have applied the file before its damage. */
+    private void replaceDamagedBase(long number, IOException damage) {
+        reporter.accept("Gap: " + damage.getMessage()
+                + ". No restore is possible to a time between that file and the end of a new base.");
+        damagedNumber = number;
+        unverifiedFilesByNumber.clear();
+        lastCutMillis = 0;
+        state.lastGapMillis = clock.millis();
+        if (state.baseNumber <= number) startBase();
+        publishStatus();
     }
 
     private boolean runOrRestart(Step step) throws IOException, InterruptedException {
@@ -189,6 +268,9 @@ final class BackupFollower {
         recordBytes = 0;
         completeBaseNumber = 0;
         state.shards.entries.clear();
+        state.unfinishedShards.clear();
+        state.endOfHistoryMillis = Long.MAX_VALUE;
+        unverifiedFilesByNumber.clear();
         state.lastGapMillis = clock.millis();
         startBase();
         // This segment has no base, which shows the gap to readers.
@@ -289,6 +371,7 @@ final class BackupFollower {
     /** Returns the size of {@code mutations}. */
     private int addRecord(int shard, Mutations mutations) {
         if (mutations.getByteCount() > 0) records.add(new Segment.ShardMutations(shard, mutations));
+        state.recordFormat(shard, mutations);
         recordBytes += mutations.getByteCount();
         return mutations.getByteCount();
     }
@@ -300,23 +383,39 @@ final class BackupFollower {
     private void writeSegment(SegmentHeader.@Nullable Cut cut) {
         var header = new SegmentHeader(nextNumber, previousChecksum, shardCount, completeBaseNumber, cut);
         try {
-            previousChecksum =
-                    directory.writeSegment(new Segment(header, state, records)).checksum();
+            previousChecksum = directory
+                    .writeSegment(new Segment(header, state, records), followerId)
+                    .checksum();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot write " + directory.getFile(nextNumber), e);
+            throw new UncheckedIOException("cannot write " + directory.getFile(nextNumber, followerId), e);
         }
         nextNumber++;
         records.clear();
         recordBytes = 0;
+        long previousHolderId = holderId;
+        holderId = followerId;
         retainCommits();
+        if (previousHolderId != holderId) {
+            for (int group : stream.getLayout().listGroups())
+                stream.retainCommits(ShardStream.createBackupReaderId(previousHolderId), group, ShardStream.END_OF_LOG);
+        }
     }
 
     private void finishCut(SegmentHeader.Cut cut) {
-        lastCutMillis = cut.start().toEpochMilli();
-        if (firstCutEndsByBaseNumber.putIfAbsent(completeBaseNumber, cut.end()) == null)
-            reporter.accept(
-                    "The base from segment " + completeBaseNumber + " has its first cut, at " + cut.end() + ".");
-        Instant oldestNeeded = cut.end().minus(limits.retention());
+        if (completeBaseNumber > damagedNumber) {
+            lastCutMillis = cut.start().toEpochMilli();
+            if (reportedBaseNumber != completeBaseNumber)
+                reporter.accept(
+                        "The base from segment " + completeBaseNumber + " has its first cut, at " + cut.end() + ".");
+            reportedBaseNumber = completeBaseNumber;
+        }
+        applyRetention(cut.end());
+    }
+
+    /** Also runs while the store allows no cut, so that the directory of a standby's follower does not grow without limit. */
+    private void applyRetention(Instant now) {
+        firstCutEndsByBaseNumber.putIfAbsent(completeBaseNumber, now);
+        Instant oldestNeeded = now.minus(limits.retention());
         deleteUnneededSegments(oldestNeeded);
         boolean hasManyCommits = state.commitBytes
                 >= Math.max(limits.minCommitBytesPerBase(), COMMIT_BYTES_PER_ROW_BYTE * state.rowBytes);
@@ -334,18 +433,22 @@ final class BackupFollower {
             directory.deleteSegmentsBefore(firstKeptNumber);
         } catch (IOException e) {
             throw new UncheckedIOException(
-                    "cannot delete the segments before " + directory.getFile(firstKeptNumber), e);
+                    "cannot delete the segments before " + firstKeptNumber + " in " + directory.path(), e);
         }
         firstCutEndsByBaseNumber.headMap(firstKeptNumber).clear();
     }
 
-    /** Requires that the positions are durable. A restart on the same directory has the same reader ID. */
+    /** Requires that the positions are durable. It ends the holds of the other groups, for which the removal of a replica set waits. */
     private void retainCommits() {
-        long readerId =
-                Long.MIN_VALUE | directory.path().toAbsolutePath().normalize().hashCode();
-        for (int group : state.shards.listGroups())
+        Set<Integer> groups = new HashSet<>(stream.getLayout().listGroups());
+        groups.addAll(state.shards.listGroups());
+        for (int group : groups) {
+            List<FollowedShards.Entry> entries = state.shards.listEntries(group);
             stream.retainCommits(
-                    readerId, group, state.shards.listEntries(group).get(0).getIndex());
+                    ShardStream.createBackupReaderId(holderId),
+                    group,
+                    entries.isEmpty() ? ShardStream.END_OF_LOG : entries.get(0).getIndex());
+        }
     }
 
     private void publishStatus() {

@@ -29,12 +29,15 @@ public record BackupSummary(
         BackupReader.verifyChecksum(file);
         var catalog = new CatalogMerge();
         var rowCount = new AtomicLong();
+        var endOfHistoryMillis = new AtomicLong(Long.MAX_VALUE);
         var maxEpoch = new AtomicLong();
         BackupReader.Header header = BackupReader.readFile(file, new BackupReader.Visitor() {
             @Override
             public void visitRow(int shard, byte[] key, byte[] value, long expiresAtMillis) {
                 rowCount.incrementAndGet();
                 RestoredRows.convertValue(key, value);
+                endOfHistoryMillis.accumulateAndGet(
+                        SourceFormats.getEndOfHistoryMillis(SourceFormats.parseRow(key, value)), Math::min);
                 catalog.addRow(shard, key, value);
             }
 
@@ -45,7 +48,7 @@ public record BackupSummary(
         });
         List<QueueCopy> queues = catalog.listQueues();
         return new BackupSummary(
-                header.createdAt(),
+                Instant.ofEpochMilli(Math.min(header.createdAt().toEpochMilli(), endOfHistoryMillis.get())),
                 header.shardCount(),
                 maxEpoch.get(),
                 rowCount.get(),

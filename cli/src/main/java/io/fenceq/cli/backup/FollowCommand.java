@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fenceq.cli.connection.StoreLocation;
-import io.fenceq.cli.node.PageServer;
 import io.fenceq.cli.output.Durations;
 import io.fenceq.cli.output.Failures;
 import io.fenceq.store.raft.client.RaftShardStream;
@@ -22,7 +21,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,9 +47,8 @@ final class FollowCommand implements Callable<Integer> {
             description = "How far back a restore must remain possible, such as 12h or 7d. The default is 1d.")
     long retentionMillis = Duration.ofDays(1).toMillis();
 
-    @Option(names = "--http-listen", paramLabel = "HOST:PORT", description = "The address for /metrics.")
-    @Nullable
-    String httpListenAddress;
+    @Mixin
+    MetricsOptions metrics = new MetricsOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -61,6 +58,7 @@ final class FollowCommand implements Callable<Integer> {
                 "`backup follow` needs store nodes; on PostgreSQL, use the database's continuous archiving");
         checkArgument(retentionMillis > 0, "--retention must be above 0");
         TransportSecurity security = store.tls.loadSecurity();
+        metrics.checkAddress(security);
         DurableFiles.createDirectories(directory);
         try (FileChannel lock = new SegmentDirectory(directory).openLockFile()) {
             if (lock.tryLock() == null) throw new IOException("another `backup follow` is writing to " + directory);
@@ -94,9 +92,7 @@ final class FollowCommand implements Callable<Integer> {
                     BackupFollower.Limits.createDefaults(Duration.ofMillis(retentionMillis)),
                     InstantSource.system(),
                     FollowCommand::printEvent);
-            try (var unusedServer = httpListenAddress == null
-                    ? null
-                    : new PageServer(httpListenAddress, security, new FollowerPages(follower::getStatus))) {
+            try (var unusedServer = metrics.startServer(security, follower::getStatus)) {
                 return runSteps(follower);
             }
         }
@@ -110,6 +106,11 @@ final class FollowCommand implements Callable<Integer> {
         long nextWarningNanos = nextCutNanos + WARNING_INTERVAL_NANOS;
         while (true) {
             try {
+                // This comes first, so that the holds of the other groups are renewed while one group does not answer.
+                if (isDue(nextSaveNanos)) {
+                    follower.saveProgress();
+                    nextSaveNanos = System.nanoTime() + CUT_INTERVAL_NANOS;
+                }
                 if (isDue(nextPollNanos)) {
                     boolean hasMore = follower.readCommits();
                     nextPollNanos = System.nanoTime() + (hasMore ? 0 : POLL_INTERVAL_NANOS);
@@ -118,18 +119,15 @@ final class FollowCommand implements Callable<Integer> {
                     boolean hasCut = follower.writeCut();
                     nextCutNanos = System.nanoTime() + (hasCut ? CUT_INTERVAL_NANOS : POLL_INTERVAL_NANOS);
                     if (hasCut) nextSaveNanos = nextCutNanos + CUT_INTERVAL_NANOS;
-                    if (hasCut || !follower.hasCompleteBase()) nextWarningNanos = nextCutNanos + WARNING_INTERVAL_NANOS;
-                }
-                if (isDue(nextSaveNanos)) {
-                    follower.saveProgress();
-                    nextSaveNanos = System.nanoTime() + CUT_INTERVAL_NANOS;
+                    if (hasCut || !follower.isReadyForCut()) nextWarningNanos = nextCutNanos + WARNING_INTERVAL_NANOS;
                 }
                 if (isDue(nextWarningNanos)) {
                     printEvent("No cut has succeeded for 30 s. A cut needs a punctual answer of every leader.");
                     nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
                 }
                 // Rows wait while commits are behind, because the store keeps those only for a while.
-                if (!isDue(nextPollNanos) && !follower.copyRows()) NANOSECONDS.sleep(nextPollNanos - System.nanoTime());
+                if (!isDue(nextPollNanos) && !follower.verifyNextFile() && !follower.copyRows())
+                    NANOSECONDS.sleep(nextPollNanos - System.nanoTime());
             } catch (IOException e) {
                 printEvent("Waiting for the store: " + e.getMessage());
             }

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
+import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.stream.CommitPage;
 import io.fenceq.store.stream.HandOver;
@@ -56,6 +57,14 @@ final class FollowedShards {
             }
         }
         return null;
+    }
+
+    /** Returns whether {@code layout} has a shard in a later slot than the one that is followed. */
+    boolean isBehindLayout(StoreLayout layout) {
+        return entries.stream()
+                .flatMap(entry -> entry.position().leasesByShard().keySet().stream())
+                .anyMatch(
+                        slot -> layout.getLocation(layout.getShardOfSlot(slot)).slot() > slot);
     }
 
     /** Returns the positions of {@code group}, earliest first. */

@@ -1,12 +1,16 @@
 package io.fenceq.cli.backup;
 
+import io.fenceq.core.proto.FormatRecord;
+import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Mutations;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.stream.LogPosition;
 import io.fenceq.store.stream.StreamPosition;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,6 +21,12 @@ final class FollowerState {
 
     /** Has the shards of which a page of rows has been read since the last gap. */
     final FollowedShards shards = new FollowedShards();
+
+    /** The shards whose rows show that a restore into the store has not finished, or that it is a standby. */
+    final BitSet unfinishedShards = new BitSet();
+
+    /** See {@link SourceFormats#getEndOfHistoryMillis}. */
+    long endOfHistoryMillis = Long.MAX_VALUE;
 
     /** When the follower last lost its positions, in Unix milliseconds, or 0. */
     long lastGapMillis;
@@ -42,10 +52,20 @@ final class FollowerState {
         commitBytes = 0;
     }
 
+    /** Notes a format row among the next {@code mutations} of {@code shard}. */
+    void recordFormat(int shard, Mutations mutations) {
+        FormatRecord format = SourceFormats.findLastRow(mutations);
+        if (format == null) return;
+        unfinishedShards.set(shard, RestoredRows.isUnfinished(format));
+        endOfHistoryMillis = Math.min(endOfHistoryMillis, SourceFormats.getEndOfHistoryMillis(format));
+    }
+
     byte[] encode() {
         ByteBuf output = Unpooled.buffer().writeLong(clusterId).writeLong(lastGapMillis);
         output.writeLong(baseNumber).writeLong(baseStartMillis).writeInt(nextShard);
         output.writeInt(cursor.length).writeBytes(cursor).writeLong(rowBytes).writeLong(commitBytes);
+        byte[] unfinishedBits = unfinishedShards.toByteArray();
+        output.writeInt(unfinishedBits.length).writeBytes(unfinishedBits).writeLong(endOfHistoryMillis);
         shards.entries.forEach(entry -> {
             StreamPosition position = entry.position();
             LogPosition log = position.log();
@@ -60,7 +80,7 @@ final class FollowerState {
         return ByteBufUtil.getBytes(output);
     }
 
-    static FollowerState decode(byte[] encoded) {
+    static FollowerState decode(byte[] encoded, int formatVersion) {
         ByteBuf input = Unpooled.wrappedBuffer(encoded);
         var state = new FollowerState(input.readLong());
         state.lastGapMillis = input.readLong();
@@ -70,6 +90,10 @@ final class FollowerState {
         state.cursor = ByteBufUtil.getBytes(input.readSlice(input.readInt()));
         state.rowBytes = input.readLong();
         state.commitBytes = input.readLong();
+        if (formatVersion > 1) {
+            state.unfinishedShards.or(BitSet.valueOf(ByteBufUtil.getBytes(input.readSlice(input.readInt()))));
+            state.endOfHistoryMillis = input.readLong();
+        }
         while (input.isReadable()) {
             int group = input.readInt();
             var log = new LogPosition(input.readLong(), input.readLong(), input.readLong());

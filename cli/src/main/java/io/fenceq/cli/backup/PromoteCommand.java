@@ -1,6 +1,8 @@
 package io.fenceq.cli.backup;
 
 import io.fenceq.cli.connection.StoreLocation;
+import io.fenceq.store.raft.client.RaftShardStream;
+import io.fenceq.store.raft.rpc.OperatorAction;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +12,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "promote", description = "Bring a standby to the last cut of its directory, and open it to brokers.")
+@Command(
+        name = "promote",
+        description = "Bring a standby to the last intact cut of its directory, and open it to brokers.")
 final class PromoteCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIRECTORY", description = "The directory that the standby follows.")
     Path path = Path.of("");
@@ -24,7 +28,7 @@ final class PromoteCommand implements Callable<Integer> {
     @Option(
             names = "--source-stopped",
             description =
-                    "Confirm that the old cluster is stopped permanently. Required unless a switchover has ended it.")
+                    "Confirm that the old cluster is stopped permanently. The queues start paused, for a replay. Omit it in a planned switchover.")
     boolean isSourceStopped;
 
     @Override
@@ -32,8 +36,16 @@ final class PromoteCommand implements Callable<Integer> {
         StoreLocation location = store.parseLocation();
         TransportSecurity security = store.tls.loadSecurity();
         Promotion.Result result;
-        try (var writer = new BlockingWriter(eventLoop -> location.connectForRestore(eventLoop, security, 1))) {
-            result = new Promotion(writer, new SegmentDirectory(path)).promoteStandby(until.time, isSourceStopped);
+        try (var writer = new BlockingWriter(eventLoop -> location.connectToExistingCluster(eventLoop, security))) {
+            if (location.database() == null) {
+                try (var stream = RaftShardStream.connect(security, location.nodeAddresses(), "backup")) {
+                    stream.recordAction(
+                            OperatorAction.PROMOTE_STANDBY,
+                            "directory=" + path.toAbsolutePath() + " sourceStopped=" + isSourceStopped);
+                }
+            }
+            result = new Promotion(writer, new SegmentDirectory(path), System.out::println)
+                    .promoteStandby(until.time, isSourceStopped);
         }
         if (result.isLossless()) {
             System.out.println(

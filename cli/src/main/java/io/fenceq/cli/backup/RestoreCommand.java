@@ -2,13 +2,12 @@ package io.fenceq.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Stopwatch;
 import io.fenceq.cli.connection.StoreLocation;
-import io.fenceq.cli.node.PageServer;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +18,7 @@ import picocli.CommandLine.Option;
                 "Write a backup into a new store, before any broker has connected to it. Every queue starts paused.")
 final class RestoreCommand implements Callable<Integer> {
     private static final long POLL_INTERVAL_MILLIS = 200;
+    private static final long MAX_POLL_INTERVAL_MILLIS = 2_000;
 
     @Mixin
     BackupCommand.BackupParameters parameters = new BackupCommand.BackupParameters();
@@ -31,15 +31,15 @@ final class RestoreCommand implements Callable<Integer> {
             description = "Keep the store current as a standby of a continuous backup, until `backup promote`.")
     boolean isFollowing;
 
-    @Option(names = "--http-listen", paramLabel = "HOST:PORT", description = "With --follow, the address for /metrics.")
-    @Nullable
-    String httpListenAddress;
+    @Mixin
+    MetricsOptions metrics = new MetricsOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        checkArgument(isFollowing || httpListenAddress == null, "--http-listen needs --follow");
+        checkArgument(isFollowing || metrics.httpListenAddress == null, "--http-listen needs --follow");
         StoreLocation location = store.parseLocation();
         TransportSecurity security = store.tls.loadSecurity();
+        metrics.checkAddress(security);
         if (isFollowing) return FollowCommand.runUntilStopped(() -> followBackup(location, security));
         BackupCommand.restoreBackup(parameters.locateBackup(), location, security);
         return 0;
@@ -60,11 +60,16 @@ final class RestoreCommand implements Callable<Integer> {
             var follower = new StandbyFollower(
                     Standby.startFollowing(new ShardTenures(writer), backup), FollowCommand::printEvent);
             FollowCommand.printEvent("The store is a standby of " + parameters.path + ".");
-            try (var unusedServer = httpListenAddress == null
-                    ? null
-                    : new PageServer(httpListenAddress, security, new FollowerPages(follower::getStatus))) {
+            try (var unusedServer = metrics.startServer(security, follower::getStatus)) {
                 while (true) {
-                    if (!follower.applyNextCut()) Thread.sleep(POLL_INTERVAL_MILLIS);
+                    var poll = Stopwatch.createStarted();
+                    // Listing a week of files takes longer than the interval, and should not occupy a core.
+                    if (!follower.applyNextCut())
+                        Thread.sleep(Math.max(
+                                POLL_INTERVAL_MILLIS,
+                                Math.min(
+                                        MAX_POLL_INTERVAL_MILLIS,
+                                        4 * poll.elapsed().toMillis())));
                 }
             }
         }

@@ -14,7 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,8 @@ record Segment(SegmentHeader header, FollowerState state, List<ShardMutations> r
     /** "FENCEQCB". */
     private static final long MAGIC = 0x46454e4345514342L;
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int MIN_FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 64;
     private static final int CHECKSUM_BYTES = 32;
 
@@ -44,8 +45,25 @@ record Segment(SegmentHeader header, FollowerState state, List<ShardMutations> r
     record Summary(SegmentHeader header, long checksum) {}
 
     /** Returns the lease that each shard has in the source after this segment. */
-    Map<Integer, LeaseRecord> collectLeases() {
+    SortedMap<Integer, LeaseRecord> collectLeases() {
         return state.shards.collectLeases(header.shardCount());
+    }
+
+    /** Passes on the mutations, except for the format rows of an unfinished restore into the source, which later ones replace. */
+    void readRows(BackupReader.Visitor visitor) throws IOException, InterruptedException {
+        BackupReader.Visitor filter = new BackupReader.Visitor() {
+            @Override
+            public void visitRow(int shard, byte[] key, byte[] value, long expiresAtMillis)
+                    throws IOException, InterruptedException {
+                if (!SourceFormats.isUnfinishedRow(key, value)) visitor.visitRow(shard, key, value, expiresAtMillis);
+            }
+
+            @Override
+            public void deleteRow(int shard, byte[] key) throws IOException, InterruptedException {
+                visitor.deleteRow(shard, key);
+            }
+        };
+        for (ShardMutations record : records) BackupReader.readRows(record.shard(), record.mutations(), filter);
     }
 
     byte[] encode() throws IOException {
@@ -99,7 +117,7 @@ record Segment(SegmentHeader header, FollowerState state, List<ShardMutations> r
         int stateBytes = input.getInt();
         FollowerState state;
         try (var inflater = new InflaterInputStream(new ByteArrayInputStream(bytes, input.position(), stateBytes))) {
-            state = FollowerState.decode(inflater.readAllBytes());
+            state = FollowerState.decode(inflater.readAllBytes(), input.getInt(Long.BYTES));
         }
         input.position(input.position() + stateBytes);
         List<ShardMutations> records = new ArrayList<>();
@@ -117,9 +135,9 @@ record Segment(SegmentHeader header, FollowerState state, List<ShardMutations> r
         ByteBuffer input = ByteBuffer.wrap(bytes);
         if (input.getLong() != MAGIC) throw new IOException(file + " is not a file of a continuous fenceq backup");
         int version = input.getInt();
-        if (version != FORMAT_VERSION) {
-            throw new IOException(file + " has format version " + version + ", but this release reads only version "
-                    + FORMAT_VERSION);
+        if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+            throw new IOException(file + " has format version " + version + ", but this release reads only versions "
+                    + MIN_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
         if (input.getInt(HEADER_BYTES - Integer.BYTES) != computeHeaderCrc(bytes) || input.getInt() != actualFileBytes)
             throw createDamageError(file);

@@ -10,8 +10,11 @@ import io.fenceq.store.ReadResult;
 import io.fenceq.store.Seals;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.stream.ImportProgress;
+import io.fenceq.store.stream.ShardImporter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -22,6 +25,7 @@ import java.util.stream.IntStream;
  */
 final class ShardTenures {
     private static final String OWNER_NAME = "restore";
+    private static final int SCAN_BYTES = 1_024;
 
     private final BlockingWriter writer;
     private final long owner = DataLossWriter.createRandomId();
@@ -76,24 +80,57 @@ final class ShardTenures {
      * holds only that row of an earlier restore.
      */
     void markEmptyStore() throws IOException, InterruptedException {
-        checkEmpty(leases.stream()
-                .allMatch(lease -> lease.lastSequence() == 1
-                        || (lease.lastSequence() == 0
-                                && (lease.tenureEpoch() == 0
-                                        || lease.ownerName().equals(OWNER_NAME)))));
+        for (int shard = 0; shard < leases.size(); shard++) checkEmpty(lastSequences[shard] <= 1 || hasMoved(shard));
         List<Optional<FormatRecord>> formats = readFormats();
-        checkEmpty(IntStream.range(0, leases.size())
-                .allMatch(shard -> lastSequences[shard] == 0
-                        || formats.get(shard).filter(RestoredRows::isUnfinished).isPresent()));
+        for (int shard = 0; shard < leases.size(); shard++) {
+            checkEmpty(formats.get(shard)
+                    .map(format -> RestoredRows.isUnfinished(format) && !format.hasStandby())
+                    .orElse(isUnused(shard)));
+        }
+        checkEmpty(!hasRowsInMovedShards());
         long[] checkedSequences = lastSequences.clone();
         acquireShards();
         List<WriteOperation> firstCommits = new ArrayList<>();
         for (int shard = 0; shard < leases.size(); shard++) {
             if (lastSequences[shard] != checkedSequences[shard]) throw createConflictError(leases.get(shard));
-            if (lastSequences[shard] == 0)
+            if (formats.get(shard).isEmpty())
                 firstCommits.add(createCommit(shard, 0, RestoredRows.createUnfinishedFormatRow()));
         }
         applyOperations(firstCommits);
+    }
+
+    /** The move of a shard makes commits, also if it has no rows. */
+    private boolean hasMoved(int shard) {
+        return writer.getLayout().getLocation(shard).slot() != shard;
+    }
+
+    private boolean isUnused(int shard) {
+        LeaseRecord lease = leases.get(shard);
+        return (lease.lastSequence() == 0 || hasMoved(shard))
+                && (lease.tenureEpoch() == 0
+                        || lease.ownerName().equals(OWNER_NAME)
+                        || ShardImporter.isImporting(lease));
+    }
+
+    /** Ignores the format row, and the row that the move has left after all others. */
+    private boolean hasRowsInMovedShards() throws IOException, InterruptedException {
+        List<ReadOperation> scans = IntStream.range(0, leases.size())
+                .filter(this::hasMoved)
+                .<ReadOperation>mapToObj(shard -> new ReadOperation.Scan(
+                        shard,
+                        leases.get(shard).tenureEpoch(),
+                        lastSequences[shard],
+                        new byte[0],
+                        ImportProgress.createKey(),
+                        2,
+                        SCAN_BYTES))
+                .toList();
+        for (ReadResult result : writer.readOperations(scans)) {
+            if (!(result instanceof ReadResult.Rows page)) throw createConflictError(result);
+            if (page.rows().stream().anyMatch(row -> !Arrays.equals(row.key(), RestoredRows.createFormatKey())))
+                return true;
+        }
+        return false;
     }
 
     /** Fails if a shard has been acquired since its lease was read. Shard 0 goes first, so the loser of a race takes no other. */

@@ -87,7 +87,13 @@ final class SourceSeal {
             FormatRecord format = ShardTenures.parseFormat(row).orElse(RestoredRows.NEW_FORMAT);
             var mutations = new Mutations.Builder();
             RestoredRows.putFormat(
-                    mutations, format.toBuilder().setIsSealed(true).build());
+                    mutations,
+                    format.getIsSealed()
+                            ? format
+                            : format.toBuilder()
+                                    .setIsSealed(true)
+                                    .setSealedAtMillis(System.currentTimeMillis())
+                                    .build());
             LeaseRecord lease = leases.get(index).getValue();
             seals.add(new WriteOperation.Commit(
                     leases.get(index).getKey(),

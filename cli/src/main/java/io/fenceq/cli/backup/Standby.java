@@ -1,11 +1,9 @@
 package io.fenceq.cli.backup;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Booleans;
-import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.FormatRecord;
+import io.fenceq.core.proto.StandbyCut;
 import io.fenceq.core.proto.StandbyRecord;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.LeaseRecord;
@@ -13,9 +11,7 @@ import io.fenceq.store.Mutations;
 import io.fenceq.store.StoreExporter;
 import io.fenceq.store.WriteOperation;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +40,11 @@ final class Standby {
         var standby = new Standby(tenures, new SegmentDirectory(backup.getPath()));
         standby.checkNotPromoted();
         if (standby.exists()) {
-            standby.checkSource(backup.getSelectedCut());
+            standby.checkSource(backup.getSelection().readSegment());
             standby.acquireShards();
             standby.checkNotPromoted();
         } else {
-            standby.markStore(backup.getSelectedCut());
+            standby.markStore(backup.getSelection());
         }
         return standby;
     }
@@ -63,10 +59,18 @@ final class Standby {
         return recordsByShard.get(0);
     }
 
-    /** Returns the format row that {@code shard} has in the source, or nothing if it has none. */
-    Optional<FormatRecord> findSourceFormat(int shard) {
+    int getShardCount() {
+        return recordsByShard.size();
+    }
+
+    SegmentDirectory getDirectory() {
+        return directory;
+    }
+
+    /** Returns the format row that {@code shard} has in the source, or that of a new shard if it has none. */
+    FormatRecord getSourceFormat(int shard) {
         StandbyRecord.Builder record = recordsByShard.get(shard);
-        return record.hasSourceFormat() ? Optional.of(record.getSourceFormat()) : Optional.empty();
+        return record.hasSourceFormat() ? record.getSourceFormat() : RestoredRows.NEW_FORMAT;
     }
 
     /** Returns the number of the earliest segment whose cut the standby can still reach. */
@@ -89,69 +93,70 @@ final class Standby {
         tenures.applyOperations(List.of(createCommit(0, 0, new Mutations.Builder())));
     }
 
-    /** Returns the next cut if the directory has every file through it. Throws if one of them does not continue the standby. */
+    /** Returns the first of {@code chains} that has the standby's last file or the next one, or null. */
     @Nullable
-    SegmentHeader findNextCut() throws IOException {
-        long firstNumber = getProgress().getFinishedNumber() + 1;
-        // A missing file is an error unless it is the next one at the directory's end.
-        for (long number = firstNumber; hasFile(number) || hasFile(number + 1) || !hasFile(number - 1); number++) {
-            SegmentHeader header = directory.readHeader(number, firstNumber);
-            if (header.cut() != null && number >= getMinCutNumber()) return header;
+    SegmentChain findChain(List<SegmentChain> chains) {
+        long number = getProgress().getFinishedNumber();
+        long checksum = getProgress().getFinishedChecksum();
+        for (SegmentChain chain : chains) {
+            Segment.Summary last = chain.findSummary(number);
+            Segment.Summary next = chain.findSummary(number + 1);
+            if ((last != null && last.checksum() == checksum)
+                    || (next != null && next.header().previousChecksum() == checksum)) return chain;
         }
         return null;
     }
 
-    /** Throws unless the segment of {@code cut} is of the store that the standby copies. */
-    void checkSource(SegmentHeader cut) throws IOException {
-        if (Segment.readFile(directory.getFile(cut.number())).state().clusterId
-                != getProgress().getSourceClusterId())
+    /** Says why the standby cannot follow {@code chain}. */
+    IOException createOtherChainError(SegmentChain chain) {
+        return new IOException(
+                chain.getFile(chain.getLastNumber()) + " does not continue the standby, which has segment "
+                        + getProgress().getFinishedNumber() + ": the next file is missing, or it is of another backup");
+    }
+
+    /** Throws unless {@code segment} is of the store that the standby copies. */
+    void checkSource(Segment segment) throws IOException {
+        if (segment.state().clusterId != getProgress().getSourceClusterId())
             throw new IOException(directory.path() + " has the backup of another store than the standby");
     }
 
-    /**
-     * Reads the files that lead to {@code cut}, and throws unless all can be applied. Returns whether every shard of the source is
-     * sealed at that cut.
-     */
-    boolean verifySegments(SegmentHeader cut) throws IOException, InterruptedException {
-        checkState(cut.number() >= getMinCutNumber(), "the standby has passed segment %s", cut.number());
-        boolean[] isSealedByShard = new boolean[recordsByShard.size()];
-        for (int shard = 0; shard < isSealedByShard.length; shard++)
-            isSealedByShard[shard] = recordsByShard.get(shard).getSourceFormat().getIsSealed();
-        BackupReader.Visitor check = new BackupReader.Visitor() {
-            @Override
-            public void visitRow(int shard, byte[] key, byte[] value, long expiresAtMillis) {
-                RestoredRows.convertValue(key, value);
-                if (isFormatKey(key))
-                    isSealedByShard[shard] |= parseFormat(value).getIsSealed();
-            }
-        };
-        long previousChecksum = getProgress().getFinishedChecksum();
-        for (long number = getProgress().getFinishedNumber() + 1; number <= cut.number(); number++) {
-            Segment.Summary summary = directory.readSummary(number);
-            checkContinuation(summary, previousChecksum);
-            for (Segment.ShardMutations record :
-                    Segment.readFile(directory.getFile(number)).records())
-                BackupReader.readRows(record.shard(), record.mutations(), check);
-            previousChecksum = summary.checksum();
-        }
-        return !Booleans.contains(isSealedByShard, false);
-    }
-
-    /** Requires {@link #verifySegments}, because a standby between two cuts cannot be promoted without the later one. */
-    void applySegments(SegmentHeader cut) throws IOException, InterruptedException {
-        for (long number = getProgress().getFinishedNumber() + 1; number <= cut.number(); number++) {
-            Segment.Summary summary = directory.readSummary(number);
-            checkContinuation(summary, getProgress().getFinishedChecksum());
-            applySegment(Segment.readFile(directory.getFile(number)), summary.checksum());
+    /** Requires a {@link StandbyScan} through {@code cutNumber}, because a standby between two cuts cannot be promoted without the later one. */
+    void applySegments(SegmentChain chain, long cutNumber) throws IOException, InterruptedException {
+        for (long number = getProgress().getFinishedNumber() + 1; number <= cutNumber; number++) {
+            Segment.Summary summary = chain.readSummary(number);
+            checkContinuation(chain, summary, getProgress().getFinishedChecksum());
+            Segment segment = chain.readSegment(number);
+            applySegment(segment, summary.checksum());
             getProgress().setFinishedNumber(number).setFinishedChecksum(summary.checksum());
-            if (number == cut.number())
-                getProgress().setCutMillis(requireNonNull(cut.cut()).start().toEpochMilli());
+            if (number == cutNumber)
+                getProgress()
+                        .setCutMillis(
+                                requireNonNull(segment.header().cut()).start().toEpochMilli())
+                        .setCut(describeCut(segment));
             saveProgress();
         }
     }
 
-    private boolean hasFile(long number) {
-        return Files.exists(directory.getFile(number));
+    /** Returns the cut at which all shards are, or null between two cuts. A standby of 0.5.0 needs that cut's file in {@code chain}. */
+    @Nullable
+    StandbyCut findCurrentCut(@Nullable SegmentChain chain) throws IOException {
+        StandbyRecord.Builder progress = getProgress();
+        long number = progress.getFinishedNumber();
+        if (number < getMinCutNumber()) return null;
+        if (progress.hasCut()) return progress.getCut().getSegmentNumber() == number ? progress.getCut() : null;
+        if (chain == null || chain.readHeader(number, number).cut() == null) return null;
+        return describeCut(chain.readSegment(number));
+    }
+
+    static StandbyCut describeCut(Segment segment) {
+        SegmentHeader.Cut times = requireNonNull(segment.header().cut());
+        var cut = StandbyCut.newBuilder()
+                .setSegmentNumber(segment.header().number())
+                .setStartMillis(times.start().toEpochMilli())
+                .setEndMillis(times.end().toEpochMilli());
+        for (LeaseRecord lease : segment.collectLeases().values())
+            cut.addEpochs(lease.epoch()).addShardTimesMillis(lease.shardTimeMillis());
+        return cut.build();
     }
 
     private void readRecords() throws IOException, InterruptedException {
@@ -170,12 +175,13 @@ final class Standby {
             throw new IOException("the promotion of this standby has begun; run `fenceq backup promote` to finish it");
     }
 
-    private void markStore(SegmentHeader cut) throws IOException, InterruptedException {
+    private void markStore(ContinuousBackup.Selection selection) throws IOException, InterruptedException {
+        SegmentHeader cut = selection.header();
         if (cut.shardCount() != tenures.getShardCount()) {
             throw new IOException("the backup has " + cut.shardCount() + " shards, but the store has "
                     + tenures.getShardCount() + "; restore into a new store");
         }
-        Segment first = Segment.readFile(directory.getFile(cut.baseNumber()));
+        Segment first = selection.chain().readSegment(cut.baseNumber());
         tenures.markEmptyStore();
         getProgress()
                 .setSourceClusterId(first.state().clusterId)
@@ -185,19 +191,19 @@ final class Standby {
         saveProgress();
     }
 
-    private void checkContinuation(Segment.Summary summary, long previousChecksum) throws IOException {
+    /** Throws unless the standby can apply the file of {@code summary} after the one with {@code previousChecksum}. */
+    void checkContinuation(SegmentChain chain, Segment.Summary summary, long previousChecksum) throws IOException {
         SegmentHeader header = summary.header();
         boolean isOtherFileApplied = recordsByShard.stream()
                 .anyMatch(record -> record.getSegmentNumber() == header.number()
                         && record.getSegmentChecksum() != summary.checksum());
         if (header.previousChecksum() != previousChecksum || isOtherFileApplied) {
-            throw new IOException(directory.getFile(header.number())
+            throw new IOException(chain.getFile(header.number())
                     + " does not continue the standby: it is of another backup, or is damaged");
         }
         if (header.baseNumber() == 0 && header.number() > getProgress().getFirstCutNumber()) {
-            throw new IOException(
-                    "the backup has a gap at " + directory.getFile(header.number())
-                            + ", which the standby cannot pass; start a new standby, or promote this one with an --until before the gap");
+            throw new IOException("the backup has a gap at " + chain.getFile(header.number())
+                    + ", which the standby cannot pass; start a new standby");
         }
     }
 
@@ -215,13 +221,15 @@ final class Standby {
             Mutations mutations = segment.records().get(index).mutations();
             StandbyRecord.Builder record = recordsByShard.get(shard);
             if (record.getSegmentNumber() == number && index < record.getRecordCount()) continue;
+            // A large commit goes alone, because it can nearly fill a request.
+            if (pendingBytes + mutations.getByteCount() > StoreExporter.CHUNK_BYTES) {
+                commitRows(rowsByShard, leasesByShard);
+                pendingBytes = 0;
+            }
             record.setSegmentNumber(number).setSegmentChecksum(checksum).setRecordCount(index + 1);
             mutations.forEach(
                     new RowCopier(record, rowsByShard.computeIfAbsent(shard, unused -> new Mutations.Builder())));
             pendingBytes += mutations.getByteCount();
-            if (pendingBytes < StoreExporter.CHUNK_BYTES) continue;
-            commitRows(rowsByShard, leasesByShard);
-            pendingBytes = 0;
         }
         commitRows(rowsByShard, leasesByShard);
     }
@@ -241,19 +249,12 @@ final class Standby {
         return tenures.createCommit(shard, shardTimeMillis, rows.build());
     }
 
-    private static boolean isFormatKey(byte[] key) {
-        return key.length == 1 && Arrays.equals(key, RestoredRows.createFormatKey());
-    }
-
-    private static FormatRecord parseFormat(byte[] value) {
-        return RowValues.parseValue(FormatRecord.parser(), value);
-    }
-
     /** Keeps the source's format row in {@code record}, because the standby's own stops brokers. */
     private record RowCopier(StandbyRecord.Builder record, Mutations.Builder rows) implements Mutations.Visitor {
         @Override
         public void put(byte[] key, byte[] value, long expiresAtMillis) {
-            if (isFormatKey(key)) record.setSourceFormat(parseFormat(value));
+            FormatRecord format = SourceFormats.parseRow(key, value);
+            if (format != null) record.setSourceFormat(format);
             else rows.put(key, value, expiresAtMillis);
         }
 

@@ -3,6 +3,7 @@ package io.fenceq.cli.backup;
 import io.fenceq.cli.output.Failures;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class StandbyFollower {
     private final Standby standby;
     private final Consumer<String> reporter;
+    /** The chain of the last applied cut. A directory can have a week of files, so it is not listed for each cut. */
+    private @Nullable SegmentChain listedChain;
+
     private String lastProblem = "";
     private volatile long lastCutMillis;
 
@@ -26,9 +30,10 @@ final class StandbyFollower {
 
     /** Returns false if the directory has no further cut. Throws if the store fails, after which only a new follower can continue. */
     boolean applyNextCut() throws IOException, InterruptedException {
-        SegmentHeader cut = findVerifiedCut();
+        ContinuousBackup.Selection cut = findVerifiedCut();
         if (cut == null) return false;
-        standby.applySegments(cut);
+        standby.applySegments(cut.chain(), cut.header().number());
+        listedChain = cut.chain();
         long cutMillis = standby.getProgress().getCutMillis();
         if (lastCutMillis == 0 || !lastProblem.isEmpty())
             reporter.accept("The standby has the cut as of " + Instant.ofEpochMilli(cutMillis) + ".");
@@ -37,10 +42,16 @@ final class StandbyFollower {
         return true;
     }
 
-    private @Nullable SegmentHeader findVerifiedCut() throws InterruptedException {
+    private ContinuousBackup.@Nullable Selection findVerifiedCut() throws InterruptedException {
         try {
-            SegmentHeader cut = standby.findNextCut();
-            if (cut != null) standby.verifySegments(cut);
+            SegmentChain previousChain = listedChain;
+            listedChain = null;
+            ContinuousBackup.Selection cut = previousChain == null ? null : verifyNextCut(previousChain);
+            if (cut != null) return cut;
+            List<SegmentChain> chains = standby.getDirectory().requireChains();
+            SegmentChain chain = standby.findChain(chains);
+            cut = chain == null ? null : verifyNextCut(chain);
+            if (cut == null && !chains.get(0).equals(chain)) throw standby.createOtherChainError(chains.get(0));
             return cut;
         } catch (IOException e) {
             String problem = Failures.describeFailure(e);
@@ -48,5 +59,11 @@ final class StandbyFollower {
             lastProblem = problem;
             return null;
         }
+    }
+
+    private ContinuousBackup.@Nullable Selection verifyNextCut(SegmentChain chain)
+            throws IOException, InterruptedException {
+        SegmentHeader header = new StandbyScan(standby, chain).verifyNextCut(null);
+        return header == null ? null : new ContinuousBackup.Selection(chain, header);
     }
 }

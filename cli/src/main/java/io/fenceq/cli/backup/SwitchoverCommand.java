@@ -1,10 +1,10 @@
 package io.fenceq.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import io.fenceq.cli.connection.StoreLocation;
 import io.fenceq.store.raft.client.RaftShardStream;
+import io.fenceq.store.raft.rpc.OperatorAction;
 import io.fenceq.store.stream.ShardStream;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
@@ -40,33 +40,36 @@ final class SwitchoverCommand implements Callable<Integer> {
         StoreLocation location = store.parseLocation();
         checkArgument(location.database() == null, "`backup switchover` needs store nodes");
         TransportSecurity security = store.tls.loadSecurity();
-        Segment first = readLastCut();
-        try (ShardStream stream = RaftShardStream.connect(security, location.nodeAddresses(), "backup");
-                var writer = new BlockingWriter(eventLoop -> location.connectForRestore(eventLoop, security, 1))) {
+        Segment first = selectLastCut().readSegment();
+        try (RaftShardStream stream = RaftShardStream.connect(security, location.nodeAddresses(), "backup");
+                var writer = new BlockingWriter(eventLoop -> location.connectToExistingCluster(eventLoop, security))) {
             if (first.state().clusterId != stream.getLayout().clusterId())
                 throw new IOException(path + " has the backup of another store; nothing was changed");
             if (!writer.getLayout().moves().isEmpty())
                 throw new IOException("shards are moving; finish `store replica-sets` first; nothing was changed");
             Segment current = waitForCut(
-                    stream, cut -> cut.header().number() > first.header().number(), "nothing was changed");
+                            stream,
+                            cut -> cut.header().number() > first.header().number(),
+                            "nothing was changed")
+                    .readSegment();
             if (current.state().lastGapMillis != first.state().lastGapMillis)
                 throw new IOException("the backup has a new gap, which no standby can pass; nothing was changed");
+            stream.recordAction(OperatorAction.SWITCHOVER, "directory=" + path.toAbsolutePath());
             var seal = new SourceSeal(writer);
             seal.sealShards();
             System.out.println("The store is sealed, and its brokers stop.");
-            SegmentHeader last = waitForCut(
-                            stream, cut -> seal.isIncludedIn(cut.collectLeases()), "repeat this command")
-                    .header();
+            ContinuousBackup.Selection last =
+                    waitForCut(stream, cut -> seal.isIncludedIn(cut.collectLeases()), "repeat this command");
             System.out.println("The final cut is as of "
-                    + requireNonNull(last.cut()).start() + ". Once the standby's directory has "
-                    + new SegmentDirectory(path).getFile(last.number()).getFileName()
+                    + last.getCut().start() + ". Once the standby's directory has "
+                    + last.chain().getFile(last.header().number()).getFileName()
                     + ", run `fenceq backup promote` there.");
         }
         return 0;
     }
 
     /** Writes the cuts itself while no {@code backup follow} is running. */
-    private Segment waitForCut(ShardStream stream, Predicate<Segment> isExpected, String advice)
+    private ContinuousBackup.Selection waitForCut(ShardStream stream, Predicate<Segment> isExpected, String advice)
             throws IOException, InterruptedException {
         var directory = new SegmentDirectory(path);
         Instant deadline = Instant.now().plus(CUT_TIMEOUT);
@@ -83,16 +86,15 @@ final class SwitchoverCommand implements Callable<Integer> {
                 }
                 if (follower != null && (follower.readCommits() || (!follower.writeCut() && follower.copyRows())))
                     continue;
-                Segment cut = readLastCut();
-                if (isExpected.test(cut)) return cut;
+                ContinuousBackup.Selection cut = selectLastCut();
+                if (isExpected.test(cut.readSegment())) return cut;
                 Thread.sleep(POLL_INTERVAL_MILLIS);
             }
         }
         throw new IOException(path + " has got no current cut within " + CUT_TIMEOUT.toSeconds() + " s; " + advice);
     }
 
-    private Segment readLastCut() throws IOException {
-        return Segment.readFile(new SegmentDirectory(path)
-                .getFile(new ContinuousBackup(path, null).getSelectedCut().number()));
+    private ContinuousBackup.Selection selectLastCut() throws IOException {
+        return new ContinuousBackup(path, null).getSelection();
     }
 }

@@ -58,6 +58,13 @@ public record StoreLocation(
                 : RaftStoreClient.connect(eventLoop, security, nodeAddresses, "restore");
     }
 
+    /** Creates and migrates nothing. */
+    public CompletableFuture<Store> connectToExistingCluster(EventLoop eventLoop, TransportSecurity security) {
+        return database != null
+                ? PostgresStore.connectToExistingCluster(eventLoop, database)
+                : RaftStoreClient.connect(eventLoop, security, nodeAddresses, "restore");
+    }
+
     public StoreExporter openExporter(TransportSecurity security) throws IOException, InterruptedException {
         return database != null ? new PostgresExporter(database) : new RaftStoreExporter(security, nodeAddresses);
     }

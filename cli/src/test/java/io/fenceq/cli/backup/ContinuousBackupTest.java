@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
@@ -19,6 +20,7 @@ import io.fenceq.store.stream.ImportProgress;
 import io.fenceq.store.stream.ShardImporter;
 import io.fenceq.store.testing.RandomOperations;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -40,7 +42,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower and the readers of its directory, on a store in memory. */
 final class ContinuousBackupTest {
@@ -107,7 +111,7 @@ final class ContinuousBackupTest {
         Instant firstCutEnd = ranges.get(0).first().end();
         assertEquals(statesByCutEnd.get(firstCutEnd), restoreState(firstCutEnd));
         assertFails("is before the backup", () -> restoreState(firstCutEnd.minusMillis(1)));
-        assertFalse(Files.exists(getSegment(1)), "the retention has deleted nothing");
+        assertFalse(hasFirstSegment(), "the retention has deleted nothing");
     }
 
     /** Shards move between the follower's calls, and the follower runs between those of a move. */
@@ -189,11 +193,11 @@ final class ContinuousBackupTest {
     void restartWithAShorterRetentionFreesSpaceBeforeItWrites() throws Exception {
         limits = new BackupFollower.Limits(Duration.ofDays(1), 8_000, 5_000);
         writeCuts(startFollower(), 100);
-        assertTrue(Files.exists(getSegment(1)));
+        assertTrue(hasFirstSegment());
 
         limits = new BackupFollower.Limits(Duration.ofSeconds(1), 8_000, 5_000);
         startFollower();
-        assertFalse(Files.exists(getSegment(1)));
+        assertFalse(hasFirstSegment());
         Instant until = statesByCutEnd.lastKey().minusSeconds(1);
         assertEquals(statesByCutEnd.floorEntry(until).getValue(), restoreState(until));
     }
@@ -253,6 +257,179 @@ final class ContinuousBackupTest {
         assertFails("is of another backup", () -> restoreState(null));
     }
 
+    /** The follower's disk is replaced by an empty one, or by a snapshot from before its last cuts. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void shippedCopyRestoresEveryCutAfterTheFollowerGetsAnotherDisk(
+            boolean hasSnapshot, boolean overwritesFiles, @TempDir Path newDisk, @TempDir Path shipped)
+            throws Exception {
+        BackupFollower first = startFollower();
+        writeCuts(first, 2);
+        if (hasSnapshot) copySegments(directory, newDisk, false);
+        writeCuts(first, 6);
+        Instant lastOldCutEnd = statesByCutEnd.lastKey();
+        copySegments(directory, shipped, overwritesFiles);
+        directory = newDisk;
+        writeCuts(startFollower(), 2);
+        writeCuts(startFollower(), 1);
+        copySegments(directory, shipped, overwritesFiles);
+
+        directory = shipped;
+        assertEveryCutRestores();
+        assertEquals(statesByCutEnd.get(lastOldCutEnd), restoreState(lastOldCutEnd.plusMillis(1)));
+        // The copy can also become the follower's directory.
+        writeCuts(startFollower(), 1);
+        assertEveryCutRestores();
+        assertTrue(reports.stream().noneMatch(report -> report.startsWith("Gap: ")), reports::toString);
+    }
+
+    /** The second follower has the same path, as on another machine, and begins with an empty directory or with a copy. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherFollowerDoesNotAdvanceTheHoldOfAStoppedOne(boolean isCopy, @TempDir Path disks) throws Exception {
+        Path east = Files.createDirectory(disks.resolve("east"));
+        Path west = Files.createDirectory(disks.resolve("west"));
+        directory = Files.createSymbolicLink(disks.resolve("backup"), west);
+        writeCuts(startFollower(), 2);
+        if (isCopy) copySegments(west, east, false);
+        writeCuts(startFollower(), 1);
+        Files.delete(directory);
+        Files.createSymbolicLink(directory, east);
+        writeCuts(startFollower(), 10);
+        source.truncateLogs(0);
+
+        Files.delete(directory);
+        Files.createSymbolicLink(directory, west);
+        writeCuts(startFollower(), 1);
+        assertTrue(reports.stream().noneMatch(report -> report.startsWith("Gap: ")), reports::toString);
+    }
+
+    @Test
+    void releasesAGroupOnlyAfterItHasSavedTheMovesOutOfIt() throws Exception {
+        BackupFollower follower = startFollower();
+        writeCuts(follower, 1);
+        var move = new ShardMove(source.locateShard(1), new ShardLocation(0, 1 + SHARD_COUNT));
+        new ShardMover(source, source, () -> random.nextLong(2, Long.MAX_VALUE)).moveShard(move, () -> {});
+        while (follower.readCommits()) writeToSource(1);
+        assertTrue(source.hasBackupHold(1));
+
+        follower.saveProgress();
+        assertFalse(source.hasBackupHold(1));
+        assertTrue(source.hasBackupHold(0));
+    }
+
+    @Test
+    void cutsOfAnEndedStoreHaveTheTimeOfItsSeal(@TempDir Path laterDirectory) throws Exception {
+        writeCuts(startFollower(), 1);
+        Instant sealTime = now;
+        var seal = new Mutations.Builder();
+        RestoredRows.putFormat(
+                seal,
+                RestoredRows.NEW_FORMAT.toBuilder()
+                        .setIsSealed(true)
+                        .setSealedAtMillis(sealTime.toEpochMilli())
+                        .build());
+        for (int shard = 0; shard < SHARD_COUNT; shard++) commitRows(source, shard, seal.build());
+
+        for (Path path : List.of(directory, directory, laterDirectory)) {
+            directory = path;
+            BackupFollower follower = startFollower();
+            writeCuts(follower, 2);
+            assertEquals(sealTime.toEpochMilli(), follower.getStatus().lastCutMillis());
+            assertEquals(
+                    sealTime,
+                    Backup.locateBackup(directory, null).verifyContent().createdAt());
+        }
+    }
+
+    /** After a loss in a move's target, the follower's replay refuses the drop of that slot, so only the layout shows the recovery. */
+    @Test
+    void reportsAGapIfTheLayoutHasMovedAShardWithoutASeal() throws Exception {
+        BackupFollower follower = startFollower();
+        writeCuts(follower, 1);
+        source.adoptLayout(source.getLayout().withLocations(List.of(new ShardLocation(0, 1 + SHARD_COUNT))));
+
+        while (follower.getStatus().lastGapMillis() == 0) assertFalse(follower.writeCut());
+    }
+
+    @Test
+    void restartedFollowerReleasesTheHoldOfItsPredecessor(@TempDir Path copy) throws Exception {
+        writeCuts(startFollower(), 1);
+        copySegments(directory, copy, false);
+        writeCuts(startFollower(), 5);
+        source.truncateLogs(0);
+
+        directory = copy;
+        startFollower().readCommits();
+        assertTrue(reports.stream().anyMatch(report -> report.startsWith("Gap: ")), reports::toString);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsNoCutDuringARestoreIntoTheStore(boolean startsBeforeTheRestore) throws Exception {
+        if (startsBeforeTheRestore) writeCuts(startFollower(), 1);
+        for (int shard = 0; shard < SHARD_COUNT; shard++)
+            commitRows(source, shard, RestoredRows.createUnfinishedFormatRow());
+        for (int shard = SHARD_COUNT - 1; shard >= 0; shard--) {
+            BackupFollower follower = startFollower();
+            while (follower.copyRows()) writeToSource(1);
+            for (int count = 0; count < 5; count++) assertFalse(follower.writeCut());
+            follower.saveProgress();
+            commitRows(source, shard, RestoredRows.createFinishedFormatRow());
+            follower.readCommits();
+        }
+        BackupFollower follower = startFollower();
+        // The follower may know only the older rows, until it has read the commits.
+        while (follower.readCommits()) follower.saveProgress();
+        writeCuts(follower, 2);
+
+        assertEveryCutRestores();
+        assertEquals(0, follower.getStatus().lastGapMillis());
+    }
+
+    @Test
+    void restartedFollowerReplacesABaseWithDamagedContent() throws Exception {
+        writeCuts(startFollower(), 3);
+        byte[] content = Files.readAllBytes(getSegment(2));
+        content[content.length / 2] ^= 1;
+        Files.write(getSegment(2), content);
+
+        BackupFollower follower = startFollower();
+        while (follower.verifyNextFile()) follower.readCommits();
+        while (!follower.writeCut()) follower.readCommits();
+        assertEquals(new BackupFollower.Status(0, now.toEpochMilli(), true), follower.getStatus());
+        writeCuts(follower, 1);
+        assertEquals(now.toEpochMilli(), follower.getStatus().lastCutMillis());
+        assertEquals(statesByCutEnd.lastEntry().getValue(), restoreState(null));
+    }
+
+    private void assertEveryCutRestores() throws Exception {
+        for (var state : statesByCutEnd.entrySet()) assertEquals(state.getValue(), restoreState(state.getKey()));
+        assertEquals(statesByCutEnd.lastEntry().getValue(), restoreState(null));
+        List<ContinuousBackup.CutRange> ranges = new ContinuousBackup(directory, null).verifyAllSegments();
+        assertEquals(
+                statesByCutEnd.lastKey(), ranges.get(ranges.size() - 1).last().end());
+    }
+
+    static void copySegments(Path from, Path to, boolean overwritesFiles) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(from, "*.segment")) {
+            for (Path file : files) {
+                Path copy = to.resolve(file.getFileName());
+                if (overwritesFiles || !Files.exists(copy)) Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+
+    static void commitRows(InMemoryShardStream source, int shard, Mutations rows) {
+        LeaseRecord lease = source.getShard(shard).getLease();
+        source.write(new WriteOperation.AcquireLease(shard, 7, lease.epoch(), "restore", 0));
+        source.write(new WriteOperation.Commit(shard, 7, lease.epoch() + 1, lease.lastSequence() + 1, 0, rows));
+    }
+
+    private boolean hasFirstSegment() throws IOException {
+        return new SegmentDirectory(directory).listChains().stream().anyMatch(chain -> chain.getFirstNumber() == 1);
+    }
+
     private void assertOnlyEarlierCutsRestore(Path damagedFile, List<Instant> cutEnds) throws Exception {
         String name = damagedFile.getFileName().toString();
         assertFails(name, () -> restoreState(null));
@@ -268,8 +445,8 @@ final class ContinuousBackupTest {
         assertTrue(error.toString().contains(expectedText), error::toString);
     }
 
-    private Path getSegment(long number) {
-        return new SegmentDirectory(directory).getFile(number);
+    private Path getSegment(long number) throws IOException {
+        return new SegmentDirectory(directory).listChains().get(0).getFile(number);
     }
 
     private BackupFollower startFollower() throws IOException {
@@ -323,6 +500,8 @@ final class ContinuousBackupTest {
 
     private static String describeShard(ShardModel shard, long epoch, long shardTimeMillis) {
         Map<String, String> rows = shard.describeRows(shardTimeMillis);
+        // A restore writes its own format row.
+        rows.remove(HexFormat.of().formatHex(RestoredRows.createFormatKey()));
         rows.remove(HexFormat.of().formatHex(ImportProgress.createKey()));
         return epoch + " at " + shardTimeMillis + ": " + rows;
     }

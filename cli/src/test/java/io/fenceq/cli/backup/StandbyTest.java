@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -43,13 +45,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A source, its continuous backup and a standby, on stores in memory. */
 final class StandbyTest {
     private static final int SHARD_COUNT = 3;
     private static final LeaseRecord CRASH = new LeaseRecord(0, 0, 0, "crash", 0, 0, 0);
-    private static final BackupFollower.Limits LIMITS = new BackupFollower.Limits(Duration.ofDays(1), 8_000, 5_000);
 
     private final List<ShardModel> targetShards =
             IntStream.range(0, SHARD_COUNT).mapToObj(shard -> new ShardModel()).toList();
@@ -59,6 +61,7 @@ final class StandbyTest {
     private RandomOperations operations = new RandomOperations(1, 1);
     private Random random = new Random(1);
     private Instant now = Instant.parse("2020-01-01T00:00:00Z");
+    private BackupFollower.Limits limits = new BackupFollower.Limits(Duration.ofDays(1), 8_000, 5_000);
     private int crashPercentage;
     private long targetMutationCount;
     private BlockingWriter writer;
@@ -175,9 +178,9 @@ final class StandbyTest {
         writeCuts(1);
         StandbyFollower standby = startStandby();
         assertTrue(standby.applyNextCut());
-        var segments = new SegmentDirectory(directory);
-        Path file = segments.getFile(segments.listNumbers().size() + 1);
+        long nextNumber = listChain().getLastNumber() + 1;
         writeCuts(2);
+        Path file = listChain().getFile(nextNumber);
         byte[] content = Files.readAllBytes(file);
         Files.delete(file);
         assertWaits(standby, "is missing");
@@ -210,6 +213,114 @@ final class StandbyTest {
         assertFails("another store", this::startStandby);
     }
 
+    enum Damage {
+        TRUNCATED_LAST_FILE,
+        CORRUPT_FILE,
+        MISSING_FILE,
+        TWO_MISSING_FILES
+    }
+
+    /** The standby has not applied the last intact cut yet. */
+    @ParameterizedTest
+    @CsvSource({
+        "TRUNCATED_LAST_FILE,false",
+        "TRUNCATED_LAST_FILE,true",
+        "CORRUPT_FILE,false",
+        "MISSING_FILE,true",
+        "TWO_MISSING_FILES,false"
+    })
+    void promotesTheLastIntactCutAfterAnInterruptedTransfer(Damage damage, boolean hasUntil) throws Exception {
+        limits = BackupFollower.Limits.createDefaults(Duration.ofDays(1));
+        writeCuts(1);
+        assertTrue(startStandby().applyNextCut());
+        writeCuts(1);
+        Instant intactCutTime = now;
+        long damagedNumber = listChain().getLastNumber() + 1;
+        writeCuts(damage == Damage.TRUNCATED_LAST_FILE ? 1 : 3);
+        SegmentChain chain = listChain();
+        Path file = chain.getFile(damagedNumber);
+        byte[] content = Files.readAllBytes(file);
+        content[content.length - 1] ^= 1;
+        switch (damage) {
+            case TRUNCATED_LAST_FILE -> Files.write(file, Arrays.copyOf(content, content.length / 2));
+            case CORRUPT_FILE -> Files.write(file, content);
+            case MISSING_FILE, TWO_MISSING_FILES -> Files.delete(file);
+        }
+        if (damage == Damage.TWO_MISSING_FILES) Files.delete(chain.getFile(damagedNumber + 1));
+
+        assertFails("add --source-stopped", () -> promoteStandby(null, false));
+        assertEquals(
+                intactCutTime,
+                promoteStandby(hasUntil ? now.plusSeconds(60) : null, true).cutTime());
+        assertTargetEquals(intactCutTime);
+        assertTrue(reports.get(reports.size() - 1).contains("%012d".formatted(damagedNumber)), reports::toString);
+    }
+
+    @Test
+    void promotesItsOwnCutAfterTheRetentionHasDeletedThatFile() throws Exception {
+        writeCuts(1);
+        StandbyFollower standby = startStandby();
+        assertTrue(standby.applyNextCut());
+        Instant cutTime = now;
+        long cutNumber = listChain().getLastNumber();
+        writeCuts(4);
+        new SegmentDirectory(directory).deleteSegmentsBefore(cutNumber + 3);
+
+        assertWaits(standby, "the next file is missing");
+        assertFails("use --until " + cutTime.plusMillis(1), () -> promoteStandby(null, true));
+        assertEquals(cutTime, promoteStandby(cutTime.plusMillis(1), true).cutTime());
+        assertTargetEquals(cutTime);
+    }
+
+    @Test
+    void reportsTheFilesOfAFollowerWithANewDiskAndKeepsItsOwnCut(@TempDir Path newDisk) throws Exception {
+        writeCuts(1);
+        StandbyFollower standby = startStandby();
+        writeCuts(1);
+        Instant cutTime = now;
+        Path shipped = directory;
+        directory = newDisk;
+        writeCuts(20);
+        ContinuousBackupTest.copySegments(newDisk, shipped, true);
+        directory = shipped;
+
+        for (int count = 0; count < 2; count++) assertTrue(standby.applyNextCut());
+        assertWaits(standby, "does not continue the standby");
+        assertFails("Only a restore into a new store can reach the cut as of " + now, () -> promoteStandby(null, true));
+        assertEquals(cutTime, promoteStandby(cutTime.plusMillis(1), true).cutTime());
+        assertTargetEquals(cutTime);
+    }
+
+    /** Another standby may have been promoted at the final cut, and have served. */
+    @Test
+    void startsANewHistoryAtAFinalCutIfTheSourceIsDeclaredLost() throws Exception {
+        writeCuts(1);
+        startStandby();
+        writeFinalCut();
+
+        assertFalse(promoteStandby(null, true).isLossless());
+        assertTrue(targetShards.get(0).describeRows().containsKey("00"), "data-loss marker");
+    }
+
+    @Test
+    void followsASourceThroughARestoreIntoIt() throws Exception {
+        writeCuts(1);
+        StandbyFollower standby = startStandby();
+        for (Mutations format :
+                List.of(RestoredRows.createUnfinishedFormatRow(), RestoredRows.createFinishedFormatRow())) {
+            for (int shard = 0; shard < SHARD_COUNT; shard++) ContinuousBackupTest.commitRows(source, shard, format);
+        }
+        writeCuts(1);
+
+        for (int count = 0; count < 2; count++) assertTrue(standby.applyNextCut());
+        assertEquals(now, promoteStandby(null, true).cutTime());
+        assertTargetEquals(now);
+    }
+
+    private SegmentChain listChain() throws IOException {
+        return Iterables.getOnlyElement(new SegmentDirectory(directory).listChains());
+    }
+
     private StandbyFollower startStandby() throws IOException, InterruptedException {
         return new StandbyFollower(
                 Standby.startFollowing(new ShardTenures(writer), new ContinuousBackup(directory, null)), reports::add);
@@ -217,7 +328,8 @@ final class StandbyTest {
 
     private Promotion.Result promoteStandby(Instant until, boolean isSourceStopped)
             throws IOException, InterruptedException {
-        return new Promotion(writer, new SegmentDirectory(directory)).promoteStandby(until, isSourceStopped);
+        return new Promotion(writer, new SegmentDirectory(directory), reports::add)
+                .promoteStandby(until, isSourceStopped);
     }
 
     @CanIgnoreReturnValue
@@ -251,7 +363,7 @@ final class StandbyTest {
     }
 
     private long countMutationsFrom(long firstNumber) throws IOException {
-        var segments = new SegmentDirectory(directory);
+        SegmentChain segments = listChain();
         long count = 0;
         for (long number = firstNumber; Files.exists(segments.getFile(number)); number++) {
             for (Segment.ShardMutations record :
@@ -279,10 +391,15 @@ final class StandbyTest {
         }
     }
 
+    /** The time of the seals is later than that of the cuts, which therefore keep theirs. */
     private void writeFinalCut() throws Exception {
         var seal = new Mutations.Builder();
         RestoredRows.putFormat(
-                seal, RestoredRows.NEW_FORMAT.toBuilder().setIsSealed(true).build());
+                seal,
+                RestoredRows.NEW_FORMAT.toBuilder()
+                        .setIsSealed(true)
+                        .setSealedAtMillis(now.plusSeconds(3_600).toEpochMilli())
+                        .build());
         Mutations mutations = seal.build();
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             LeaseRecord lease = source.getShard(shard).getLease();
@@ -298,7 +415,7 @@ final class StandbyTest {
     }
 
     private BackupFollower startFollower() throws IOException {
-        return new BackupFollower(source, new SegmentDirectory(directory), LIMITS, () -> now, report -> {});
+        return new BackupFollower(source, new SegmentDirectory(directory), limits, () -> now, report -> {});
     }
 
     private boolean tryWriteCut(BackupFollower follower) throws Exception {

@@ -91,6 +91,15 @@ public final class PostgresStore implements Store {
         });
     }
 
+    /** Like {@link #connectForRestore}, but also refuses a database that holds no cluster. */
+    public static CompletableFuture<Store> connectToExistingCluster(
+            ScheduledExecutorService storeThread, DatabaseUrl url) {
+        return connect(storeThread, url, WriteTimeouts.NONE, connection -> {
+            Schema.checkDatabase(connection);
+            return createCheckedDatabase(connection, null);
+        });
+    }
+
     /** The client writes although brokers refuse the database. It cannot be a member. */
     static CompletableFuture<Store> connectForRecovery(ScheduledExecutorService storeThread, DatabaseUrl url) {
         return connect(

@@ -6,6 +6,7 @@ import io.fenceq.protocol.ContentDigest;
 import io.fenceq.protocol.Sha256;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ArchivedKeys;
+import io.fenceq.store.LogKeys;
 import io.fenceq.store.ReadResult;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -97,7 +98,7 @@ public final class RowKeys {
     public static final byte KEY_SUMMARY = 0x55;
     public static final byte GROUP_DEDUPLICATION = 0x56;
     public static final byte FAIR_READY = 0x43;
-    public static final byte EVENTS = 0x48;
+    public static final byte EVENTS = LogKeys.TABLE;
     public static final byte INHERITING_READY = 0x44;
     /** Plus the number of the state. */
     public static final byte STATE_INDEX = 0x10;

@@ -1,7 +1,9 @@
 package io.fenceq.store.raft.state;
 
+import io.fenceq.store.LogKeys;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /**
- * Deletes expired rows from RocksDB, which readers already ignore. It visits each column family of each shard in turn and examines the
+ * Deletes expired rows from RocksDB, which readers already ignore. It visits each {@link Range} of each shard in turn and examines the
  * next rows after a cursor. It uses up to half of a core while many of the examined rows have expired, and is otherwise
  * nearly idle. Expired rows therefore take a bounded fraction of the disk.
  */
@@ -22,7 +24,7 @@ final class ExpirySweeper {
 
     private static final int IDLE_ROWS_PER_STEP = 128;
     private static final int BUSY_ROWS_PER_STEP = 1024;
-    private static final int MAX_VISITS_PER_STEP = 24;
+    private static final int MAX_VISITS_PER_STEP = 40;
     /** The sweeper stays in a range while at least one row in this many has expired. */
     private static final int BUSY_EXPIRY_RATIO = 8;
 
@@ -30,7 +32,38 @@ final class ExpirySweeper {
     private static final int MAX_CREDIT_ROWS = 16 * BUSY_ROWS_PER_STEP;
 
     private static final int SKIP_LIMIT = 1 << 20;
-    private static final RowFamily[] FAMILIES = RowFamily.values();
+    private static final Range[] RANGES = Range.values();
+
+    /** The logs have a cursor of their own, so that neither they nor a backlog in another table delays the other. */
+    private enum Range {
+        BEFORE_LOGS(RowFamily.SCANNED),
+        LOGS(RowFamily.SCANNED),
+        AFTER_LOGS(RowFamily.SCANNED),
+        UNSCANNED(RowFamily.UNSCANNED),
+        RETAINED(RowFamily.RETAINED);
+
+        final RowFamily family;
+
+        Range(RowFamily family) {
+            this.family = family;
+        }
+
+        byte[] encodeFromKey(int shard) {
+            return switch (this) {
+                case LOGS -> RowFormat.encodeKey(shard, LogKeys.TABLE);
+                case AFTER_LOGS -> RowFormat.encodeKey(shard, (byte) (LogKeys.TABLE + 1));
+                default -> RowFormat.encodeKey(shard);
+            };
+        }
+
+        byte[] encodeToKey(int shard) {
+            return switch (this) {
+                case BEFORE_LOGS -> LOGS.encodeFromKey(shard);
+                case LOGS -> AFTER_LOGS.encodeFromKey(shard);
+                default -> RowFormat.encodeUpperBound(shard);
+            };
+        }
+    }
 
     private final RowDatabase database;
     private final BackgroundTasks tasks;
@@ -39,7 +72,7 @@ final class ExpirySweeper {
     private final Map<Integer, byte[]> cursorsByRange = new HashMap<>();
     private final LongAdder deletedCount = new LongAdder();
     private int shard = -1;
-    private int familyIndex = FAMILIES.length - 1;
+    private int rangeIndex = RANGES.length - 1;
     private boolean isBusy;
     /** The rows that may still be examined at the fast pace. Each expired row earns {@link #BUSY_EXPIRY_RATIO}. */
     private int creditRows;
@@ -89,8 +122,8 @@ final class ExpirySweeper {
     }
 
     private void moveToNextRange() {
-        familyIndex = (familyIndex + 1) % FAMILIES.length;
-        if (familyIndex == 0) {
+        rangeIndex = (rangeIndex + 1) % RANGES.length;
+        if (rangeIndex == 0) {
             Integer nextShard = storedTimesByShard.higherKey(shard);
             shard = nextShard != null ? nextShard : storedTimesByShard.firstKey();
         }
@@ -98,29 +131,36 @@ final class ExpirySweeper {
 
     /** Returns the number of examined rows. */
     private int sweepRange() throws RocksDBException {
-        int range = shard * FAMILIES.length + familyIndex;
+        Range range = RANGES[rangeIndex];
+        int rangeId = shard * RANGES.length + rangeIndex;
         long shardTimeMillis = getStoredTimeMillis(shard);
-        byte[] cursor = cursorsByRange.remove(range);
-        byte[] fromKey = cursor != null ? cursor : RowFormat.encodeKey(shard);
-        byte[] toKey = RowFormat.encodeUpperBound(shard);
+        byte[] cursor = cursorsByRange.remove(rangeId);
+        byte[] fromKey = cursor != null ? cursor : range.encodeFromKey(shard);
+        byte[] toKey = range.encodeToKey(shard);
+        // The expired rows of a log always follow the tombstones of its earlier rows.
+        long skipLimit = range == Range.LOGS ? RangeIterator.NO_SKIP_LIMIT : SKIP_LIMIT;
         byte[] valueHeader = new byte[RowFormat.MAX_VALUE_HEADER_BYTES];
         List<byte[]> expiredKeys = new ArrayList<>();
         long scannedSequence = database.getRocksDb().getLatestSequenceNumber();
         int maxRowCount = isBusy ? BUSY_ROWS_PER_STEP : IDLE_ROWS_PER_STEP;
         int rowCount = 0;
-        try (RangeIterator rows = new RangeIterator(
-                database, FAMILIES[familyIndex], fromKey, toKey, SKIP_LIMIT, /* fillsCache= */ false)) {
-            for (; rows.hasRow(); rows.moveToNext(), rowCount++) {
+        try (RangeIterator rows =
+                new RangeIterator(database, range.family, fromKey, toKey, skipLimit, /* fillsCache= */ false)) {
+            for (; rows.hasRow(); rowCount++) {
                 if (rowCount == maxRowCount) {
-                    cursorsByRange.put(range, rows.getStoredKey());
+                    cursorsByRange.put(rangeId, rows.getStoredKey());
                     break;
                 }
                 rows.copyStoredValue(valueHeader);
-                if (RowFormat.isExpired(valueHeader, shardTimeMillis)) expiredKeys.add(rows.getStoredKey());
+                boolean isExpired = RowFormat.isExpired(valueHeader, shardTimeMillis);
+                if (isExpired) expiredKeys.add(rows.getStoredKey());
+                // A log can grow faster than a cursor passes its unexpired rows.
+                if (!isExpired && range == Range.LOGS) rows.moveTo(encodeLogEnd(rows.getStoredKey()));
+                else rows.moveToNext();
             }
         }
         creditRows += BUSY_EXPIRY_RATIO * expiredKeys.size();
-        isBusy = cursorsByRange.containsKey(range) && expiredKeys.size() >= maxRowCount / BUSY_EXPIRY_RATIO;
+        isBusy = cursorsByRange.containsKey(rangeId) && expiredKeys.size() >= maxRowCount / BUSY_EXPIRY_RATIO;
         if (expiredKeys.isEmpty()) return rowCount;
         long submitNanos = System.nanoTime();
         tasks.runTask(writerThread, () -> {
@@ -129,6 +169,14 @@ final class ExpirySweeper {
                 })
                 .join();
         return rowCount;
+    }
+
+    /** Returns a key above all keys of the log of {@code storedKey}, and below those of the later logs. */
+    private static byte[] encodeLogEnd(byte[] storedKey) {
+        int prefixBytes = RowFormat.SHARD_BYTES + LogKeys.PREFIX_BYTES;
+        byte[] endKey = Arrays.copyOf(storedKey, RowFormat.MAX_STORED_KEY_BYTES + 1);
+        Arrays.fill(endKey, prefixBytes, endKey.length, (byte) 0xff);
+        return endKey;
     }
 
     /** Runs on the writer thread. If that thread has written since {@code scannedSequence}, it may have replaced a row. */

@@ -60,6 +60,10 @@ final class RangeIterator implements AutoCloseable {
         iterator.next();
     }
 
+    void moveTo(byte[] storedKey) {
+        iterator.seek(storedKey);
+    }
+
     @Override
     public void close() {
         iterator.close();

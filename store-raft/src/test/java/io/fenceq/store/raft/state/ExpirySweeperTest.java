@@ -7,8 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.LogKeys;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Store;
 import io.fenceq.store.raft.consensus.StatePosition;
@@ -18,10 +21,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ExpirySweeperTest {
     private static final int SHARD_COUNT = 20;
@@ -83,6 +89,26 @@ final class ExpirySweeperTest {
         assertTrue(delay.plus(writerDelay).compareTo(stopwatch.elapsed()) <= 0, "delay=" + delay);
     }
 
+    /** The growing rows are another log, or a backlog in an earlier table. */
+    @ParameterizedTest
+    @ValueSource(bytes = {LogKeys.TABLE, 3})
+    void deletesTheExpiredRowsOfALogBehindRowsThatGrowFasterThanItsCursorAdvances(byte table) throws Exception {
+        int stepRowCount = 500;
+        writeRows(0, stepRowCount, SHARD_TIME_MILLIS, row -> createLogKey(LogKeys.TABLE, 2, row));
+        ExpirySweeper sweeper = createSweeper(Runnable::run);
+
+        for (int step = 0; step < 10; step++) {
+            int firstRow = step * stepRowCount;
+            writeRows(0, stepRowCount, 2 * SHARD_TIME_MILLIS, row -> createLogKey(table, 1, firstRow + row));
+            sweeper.sweepRows();
+        }
+        assertEquals(stepRowCount, sweeper.getDeletedCount());
+    }
+
+    private static byte[] createLogKey(byte table, long logId, int row) {
+        return Bytes.concat(new byte[] {table}, Longs.toByteArray(logId), Longs.toByteArray(row));
+    }
+
     private ExpirySweeper createSweeper(Executor writerThread) {
         ExpirySweeper sweeper = new ExpirySweeper(database, new BackgroundTasks("state"), writerThread);
         sweeper.onMetadataWritten(new Metadata(1, 1, StatePosition.ZERO, leases));
@@ -90,10 +116,15 @@ final class ExpirySweeperTest {
     }
 
     private void writeRows(int shard, int rowCount, long expiresAtMillis) throws Exception {
+        writeRows(shard, rowCount, expiresAtMillis, ExpirySweeperTest::createKey);
+    }
+
+    private void writeRows(int shard, int rowCount, long expiresAtMillis, IntFunction<byte[]> createKey)
+            throws Exception {
         Mutations.Builder mutations = new Mutations.Builder();
         MutationBuffer buffer = new MutationBuffer(1 << 16);
         for (int row = 0; row < rowCount; row++) {
-            mutations.put(createKey(row), new byte[1], expiresAtMillis);
+            mutations.put(createKey.apply(row), new byte[1], expiresAtMillis);
         }
         buffer.appendMutations(shard, mutations.build());
         leases.put(shard, new LeaseRecord(1, 1, 1, "owner", 1, 1, SHARD_TIME_MILLIS));

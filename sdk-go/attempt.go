@@ -58,7 +58,7 @@ func (a *attempt) createRequest(action string, fields jsonObject) request {
 func (a *attempt) extendLease(ctx context.Context, deadline time.Time, fields jsonObject) *Error {
 	requestTime := time.Now()
 	var extension lease
-	failure := a.transport.callBroker(ctx, deadline, true, a.createRequest("extend", fields), &extension)
+	failure := a.transport.callBroker(ctx, deadline, idempotentChange, a.createRequest("extend", fields), &extension)
 	if failure == nil {
 		a.acceptLease(extension, requestTime)
 	}

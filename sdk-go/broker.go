@@ -46,6 +46,13 @@ func (b *broker) monitorRequest(cancel context.CancelFunc) (finish func()) {
 	}
 }
 
+// recordProgress ends a silence at any byte of a response, because on a slow link a probe waits behind the body.
+func (b *broker) recordProgress() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.silenceStart = time.Now()
+}
+
 func (b *broker) recordResponse() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -87,7 +87,7 @@ func (c *Client) ResumeAllOrderingKeys() { c.producer.suspensions.resumeAllKeys(
 func (c *Client) CreateQueue(ctx context.Context, queue, orderingGroup string, settings map[string]any) error {
 	fields := jsonObject{"orderingGroup": orderingGroup, "requestId": createRequestID()}
 	maps.Copy(fields, settings)
-	return c.callBroker(ctx, true, request{method: "PUT", path: formatQueuePath(queue)}, fields, nil)
+	return c.callBroker(ctx, idempotentChange, request{method: "PUT", path: formatQueuePath(queue)}, fields, nil)
 }
 
 // TaskStatus is the main part of a task's status. CallAPI can decode all of it.
@@ -112,7 +112,7 @@ func (c *Client) WaitForTask(ctx context.Context, queue, taskKey, orderingKey st
 		TextResult string `json:"result"`
 	}
 	path := formatTaskPath(queue, taskKey) + formatQuery(orderingKey, "waitMillis", convertToMillis(wait))
-	err := c.callBroker(ctx, true, request{method: "GET", path: path, wait: wait}, nil, &response)
+	err := c.callBroker(ctx, readOnly, request{method: "GET", path: path}, nil, &response)
 	response.Result = append(response.Result, response.TextResult...)
 	return response.TaskStatus, err
 }
@@ -131,7 +131,7 @@ func (c *Client) SendSignal(ctx context.Context, queue, taskKey, orderingKey, na
 		fields["orderingKey"] = orderingKey
 	}
 	path := formatTaskPath(queue, taskKey) + "/signals/" + url.PathEscape(name)
-	err = c.callBroker(ctx, true, request{method: "POST", path: path}, fields, &result)
+	err = c.callBroker(ctx, idempotentChange, request{method: "POST", path: path}, fields, &result)
 	return result, err
 }
 
@@ -141,7 +141,11 @@ func (c *Client) CallAPI(ctx context.Context, method, path string, fields, respo
 	if !strings.HasPrefix(path, "/") {
 		return newError("INVALID_ARGUMENT", "path must start with '/', but is %q", path)
 	}
-	return c.callBroker(ctx, method == "GET", request{method: method, path: path}, fields, response)
+	kind := unrepeatableChange
+	if method == "GET" {
+		kind = readOnly
+	}
+	return c.callBroker(ctx, kind, request{method: method, path: path}, fields, response)
 }
 
 // Close waits for the result of every enqueue, and refuses later ones. Call it after RunWorker has returned.
@@ -151,12 +155,13 @@ func (c *Client) Close() {
 	c.transport.httpClient.CloseIdleConnections()
 }
 
-func (c *Client) callBroker(ctx context.Context, isIdempotent bool, r request, fields, response any) (err error) {
+func (c *Client) callBroker(ctx context.Context, kind callKind, r request, fields, response any) (err error) {
 	if fields != nil {
 		if r.body, err = json.Marshal(fields); err != nil {
 			return newError("INVALID_ARGUMENT", "%v", err)
 		}
 	}
-	deadline := time.Now().Add(c.producer.callTimeout + r.wait)
-	return c.transport.callBroker(ctx, deadline, isIdempotent, r, response).asError()
+	r.wait = r.findWait()
+	deadline := time.Now().Add(c.producer.callTimeout)
+	return c.transport.callBroker(ctx, deadline, kind, r, response).asError()
 }

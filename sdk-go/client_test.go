@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -47,15 +46,7 @@ func (s *stubBroker) ServeHTTP(response http.ResponseWriter, r *http.Request) {
 
 func startClient(t *testing.T, options ClientOptions) (*Client, *stubBroker) {
 	broker := &stubBroker{gate: make(chan struct{})}
-	server := httptest.NewServer(broker)
-	t.Cleanup(server.Close)
-	options.Addresses = []string{server.Listener.Addr().String()}
-	client, err := NewClient(options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(client.Close)
-	return client, broker
+	return connectToHandler(t, options, broker.ServeHTTP), broker
 }
 
 // assertResult expects a success if expectedText is empty, and otherwise an error that contains it.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The error codes after which a call can be repeated. The HTTP API lists the others.
+// The retryable error codes that the SDK itself can return. The HTTP API lists the others.
 const (
 	CodeOverloaded     = "OVERLOADED"
 	CodeUnavailable    = "UNAVAILABLE"
@@ -28,6 +28,8 @@ type Error struct {
 	Code   string
 	Detail string
 	cause  error
+	// retryable is the broker's statement. It is nil in the SDK's own errors.
+	retryable *bool
 }
 
 func newError(code, format string, arguments ...any) *Error {
@@ -41,6 +43,9 @@ func (e *Error) Unwrap() error { return e.cause }
 
 // IsRetryable reports whether the same call may succeed later.
 func (e *Error) IsRetryable() bool {
+	if e.retryable != nil {
+		return *e.retryable
+	}
 	return !e.isSuspension() && (e.Code == CodeOverloaded || e.Code == CodeUnavailable || e.IsOutcomeUnknown())
 }
 
@@ -53,7 +58,7 @@ func (e *Error) withUnknownOutcome() *Error {
 	if e.IsOutcomeUnknown() {
 		return e
 	}
-	return &Error{CodeOutcomeUnknown, e.Code + ": " + e.Detail, e.cause}
+	return &Error{Code: CodeOutcomeUnknown, Detail: e.Code + ": " + e.Detail, cause: e.cause}
 }
 
 // asError keeps a nil *Error from becoming a non-nil error.
@@ -75,9 +80,9 @@ func (p problem) createError() *Error {
 	if p.Code == "" || p.Retryable == nil {
 		return nil
 	} else if p.Code == CodeUnavailable && !*p.Retryable { // The call precedes a restore.
-		return &Error{p.Code, p.Detail + "; resume the key", ErrOrderingKeySuspended}
+		return &Error{Code: p.Code, Detail: p.Detail + "; resume the key", cause: ErrOrderingKeySuspended}
 	}
-	return &Error{Code: p.Code, Detail: p.Detail}
+	return &Error{Code: p.Code, Detail: p.Detail, retryable: p.Retryable}
 }
 
 // outcomeError is a handler's choice of what becomes of its task.

@@ -61,7 +61,7 @@ func (p *PendingEnqueue) Wait(ctx context.Context) ([]EnqueueResult, error) {
 		select {
 		case <-call.done:
 		case <-ctx.Done():
-			return nil, &Error{CodeOutcomeUnknown, "the context ended before the enqueue", ctx.Err()}
+			return nil, &Error{Code: CodeOutcomeUnknown, Detail: "the context ended before the enqueue", cause: ctx.Err()}
 		}
 	}
 	results := make([]EnqueueResult, p.taskCount)
@@ -197,7 +197,7 @@ func (p *producer) sendTogether(batch []*enqueueCall) (unresolved []*enqueueCall
 		firstCallTime = p.suspensions.getFirstCallTime(key, tasks)
 	}
 	var outcome enqueueOutcome
-	failure := retryUntil(context.Background(), batch[0].deadline, true, func(ctx context.Context) *Error {
+	failure := retryUntil(context.Background(), batch[0].deadline, idempotentChange, func(ctx context.Context) *Error {
 		outcome = p.batcher.sendTasks(ctx, tasks, firstCallTime)
 		return outcome.failure
 	})

@@ -13,6 +13,16 @@ const (
 	minRetryCountAfterOverload = 4
 )
 
+// callKind decides what follows a try with an unknown outcome.
+type callKind int
+
+const (
+	readOnly callKind = iota
+	idempotentChange
+	// An unrepeatableChange ends at such a try.
+	unrepeatableChange
+)
+
 func computeBackoff(retryCount int) time.Duration {
 	half := min(maxBackoff, initialBackoff<<min(retryCount, 16)) / 2
 	return half + rand.N(half)
@@ -29,8 +39,8 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// retryUntil repeats makeTry after retryable errors. The failure is OUTCOME_UNKNOWN if that of any try was.
-func retryUntil(ctx context.Context, deadline time.Time, isIdempotent bool, makeTry func(context.Context) *Error) *Error {
+// retryUntil repeats makeTry after retryable errors. A change fails with OUTCOME_UNKNOWN if any try did.
+func retryUntil(ctx context.Context, deadline time.Time, kind callKind, makeTry func(context.Context) *Error) *Error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	failure := newError(CodeUnavailable, "the call ended before it was sent")
@@ -39,8 +49,8 @@ func retryUntil(ctx context.Context, deadline time.Time, isIdempotent bool, make
 		if failure = makeTry(ctx); failure == nil {
 			return nil
 		}
-		mayBeApplied = mayBeApplied || failure.IsOutcomeUnknown()
-		if !failure.IsRetryable() || (mayBeApplied && !isIdempotent) {
+		mayBeApplied = mayBeApplied || (failure.IsOutcomeUnknown() && kind != readOnly)
+		if !failure.IsRetryable() || (mayBeApplied && kind == unrepeatableChange) {
 			break
 		}
 		if failure.Code == CodeOverloaded {
@@ -48,15 +58,17 @@ func retryUntil(ctx context.Context, deadline time.Time, isIdempotent bool, make
 		}
 		sleep(ctx, computeBackoff(retryCount))
 	}
-	failure = &Error{failure.Code, failure.Detail, cmp.Or(failure.cause, ctx.Err())}
+	failure = &Error{failure.Code, failure.Detail, cmp.Or(failure.cause, ctx.Err()), failure.retryable}
 	if mayBeApplied {
 		return failure.withUnknownOutcome()
 	}
 	return failure
 }
 
-func (t *transport) callBroker(ctx context.Context, deadline time.Time, isIdempotent bool, r request, response any) *Error {
-	return retryUntil(ctx, deadline, isIdempotent, func(ctx context.Context) *Error {
-		return t.sendRequest(ctx, t.current.Load(), r, response)
+// callBroker extends deadline by the wait of r. Each try asks for the rest of that wait.
+func (t *transport) callBroker(ctx context.Context, deadline time.Time, kind callKind, r request, response any) *Error {
+	startTime := time.Now()
+	return retryUntil(ctx, deadline.Add(r.wait), kind, func(ctx context.Context) *Error {
+		return t.sendRequest(ctx, t.current.Load(), r.shortenWait(time.Since(startTime)), response)
 	})
 }

@@ -64,7 +64,7 @@ func (s *suspensions) checkCall(key string, tasks []encodedTask, deadline time.T
 	reject := func(causeQueue, reason string) *Error {
 		s.addTasks(key, tasks, causeQueue)
 		detail := fmt.Sprintf("the ordering key %q is suspended: %s", key, reason)
-		return &Error{CodeUnavailable, detail, ErrOrderingKeySuspended}
+		return &Error{Code: CodeUnavailable, Detail: detail, cause: ErrOrderingKeySuspended}
 	}
 	s.lookUpGroups(key, tasks[0].queue, deadline)
 	for confirmedTasks := map[taskIdentity]bool{}; ; {
@@ -223,5 +223,5 @@ func (s *suspensions) lookUp(path string, deadline time.Time, response any) bool
 	defer s.mutex.Lock()
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	return s.transport.callBroker(ctx, deadline, true, request{method: "GET", path: path}, response) == nil
+	return s.transport.callBroker(ctx, deadline, readOnly, request{method: "GET", path: path}, response) == nil
 }

@@ -53,7 +53,7 @@ func (s *tokenSource) readFile() error {
 	if err != nil {
 		return err
 	}
-	return s.setToken(string(content))
+	return s.setToken(strings.TrimPrefix(string(content), "\ufeff")) // A byte order mark
 }
 
 func (s *tokenSource) setToken(token string) error {

@@ -21,7 +21,9 @@ import (
 const (
 	maxBodyBytes = 8 << 20
 	// A broker works on a request for 5 s, beyond its wait and its transfer.
-	responseTimeout       = 7 * time.Second
+	responseTimeout = 7 * time.Second
+	// A proxy's buffer can hide an upload's progress. For this long after a slow one, timeouts allow for the minimum rate.
+	slowUploadDuration    = time.Minute
 	minLinkBytesPerSecond = 32 << 10
 	bodyTimeout           = 90 * time.Second
 	// A broker closes an idle connection after 75 s.
@@ -51,6 +53,8 @@ type transport struct {
 	current    atomic.Pointer[broker]
 	tokens     *tokenSource
 	logger     *slog.Logger
+	// slowUploadTime is the end of the latest upload that took responseTimeout or longer.
+	slowUploadTime atomic.Pointer[time.Time]
 }
 
 func newTransport(options ClientOptions) (*transport, error) {
@@ -119,8 +123,15 @@ func (t *transport) exchangeMessages(ctx context.Context, b *broker, r request, 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer b.monitorRequest(cancel)()
-	timer := time.AfterFunc(responseTimeout+r.wait+time.Duration(len(r.body))*time.Second/minLinkBytesPerSecond, cancel)
+	expire := func() {
+		// Behind a load balancer, the idle connections can lead to the same lost broker.
+		t.httpClient.CloseIdleConnections()
+		cancel()
+	}
+	defer b.monitorRequest(expire)()
+	defer t.recordUpload(r, time.Now())
+	timeout := t.computeTimeout(r)
+	timer := time.AfterFunc(timeout, expire)
 	defer timer.Stop()
 
 	var isConnected atomic.Bool
@@ -128,6 +139,13 @@ func (t *transport) exchangeMessages(ctx context.Context, b *broker, r request, 
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, b.url+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return newError("INVALID_ARGUMENT", "%v", err)
+	}
+	if len(r.body) > minLinkBytesPerSecond {
+		httpRequest.Body = io.NopCloser(progressReader{httpRequest.Body, func() {
+			if ctx.Err() == nil {
+				timer.Reset(timeout)
+			}
+		}})
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
 	if r.callAge >= minSentCallAge {
@@ -143,13 +161,44 @@ func (t *transport) exchangeMessages(ctx context.Context, b *broker, r request, 
 		return newError(CodeOutcomeUnknown, "no response: %v", err)
 	}
 	defer httpResponse.Body.Close()
-	b.recordResponse()
+	b.recordProgress()
 	timer.Reset(bodyTimeout)
-	body, err := io.ReadAll(httpResponse.Body)
+	body, err := io.ReadAll(progressReader{httpResponse.Body, b.recordProgress})
 	if err != nil {
 		return newError(CodeOutcomeUnknown, "the response of %s is incomplete: %v", b.url, err)
 	}
+	b.recordResponse()
 	return parseResponse(httpResponse.StatusCode, body, response)
+}
+
+// computeTimeout returns how long the response to r may take after the socket has last accepted a part of r.
+func (t *transport) computeTimeout(r request) time.Duration {
+	timeout := responseTimeout + r.wait
+	if slowTime := t.slowUploadTime.Load(); slowTime != nil && time.Since(*slowTime) < slowUploadDuration {
+		timeout += time.Duration(len(r.body)) * time.Second / minLinkBytesPerSecond
+	}
+	return timeout
+}
+
+func (t *transport) recordUpload(r request, startTime time.Time) {
+	if len(r.body) > minLinkBytesPerSecond && time.Since(startTime) >= responseTimeout {
+		endTime := time.Now()
+		t.slowUploadTime.Store(&endTime)
+	}
+}
+
+// progressReader calls onProgress after each read that returns bytes.
+type progressReader struct {
+	reader     io.Reader
+	onProgress func()
+}
+
+func (p progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := p.reader.Read(buffer)
+	if byteCount > 0 {
+		p.onProgress()
+	}
+	return byteCount, err
 }
 
 func parseResponse(status int, body []byte, response any) *Error {

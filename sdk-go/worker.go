@@ -84,13 +84,16 @@ func (c *Client) RunWorker(ctx context.Context, options WorkerOptions, handler H
 }
 
 func (w *worker) pollUntilStopped() *Error {
-	wait, failureCount := time.Duration(0), 0
+	wait, failureCount, isAuthenticated := time.Duration(0), 0, false
 	for w.waitForFreeSlots() {
 		pollTime := time.Now()
 		tasks, failure := w.pollTasks(min(w.freeSlotCount, maxPollTasks), wait)
-		if failure != nil && !failure.IsRetryable() {
-			return failure
-		} else if failure != nil {
+		if failure != nil {
+			if failure.Code == "UNAUTHENTICATED" && isAuthenticated {
+				isAuthenticated = false // Any change of the token's scope ends a waiting poll in this way.
+			} else if !failure.IsRetryable() {
+				return failure
+			}
 			if failureCount == 0 {
 				w.transport.logger.Warn("Polling failed, and is repeated", "error", failure)
 			}
@@ -110,7 +113,7 @@ func (w *worker) pollUntilStopped() *Error {
 		if wait == 0 && w.options.OnConnected != nil {
 			w.options.OnConnected()
 		}
-		wait, failureCount = pollWait, 0
+		wait, failureCount, isAuthenticated = pollWait, 0, true
 	}
 	return nil
 }

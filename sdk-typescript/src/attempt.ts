@@ -1,3 +1,4 @@
+import { types } from "node:util";
 import type { Exchange } from "./broker-stream.js";
 import { scheduleHandler } from "./handler-scheduler.js";
 import type { LeaseTable } from "./lease-table.js";
@@ -205,7 +206,10 @@ export class Attempt {
     this.stateDeadlineMillis = nowMillis + this.session.settings.attemptTimeoutMillis;
     this.session.scheduleTimer(this.stateDeadlineMillis);
     this.publishLease();
-    return handler(task);
+    const result = handler(task);
+    if (types.isGeneratorObject(result))
+      throw new TypeError("the handler returned a generator, so its work has not run");
+    return result;
   }
 
   private publishLease(): void {

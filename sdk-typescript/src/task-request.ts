@@ -44,7 +44,9 @@ const TASK_FIELDS: readonly (keyof TaskRequest)[] = [
   "scheduleAt",
   "after",
 ];
-const API_FIELD_PATTERN = new RegExp(`^(${TASK_FIELDS.join("|")}|awaitSignal|deduplication|useSharedDelay)$`, "i");
+const OTHER_API_FIELDS = ["queue", "awaitSignal", "deduplication", "useSharedDelay", "callId"];
+const API_FIELD_PATTERN = new RegExp(`^(${[...TASK_FIELDS, ...OTHER_API_FIELDS].join("|")})$`, "i");
+const PREDECESSOR_FIELD_PATTERN = /^(taskKey|queue|contentDigest|callId)$/i;
 
 /** Exceeds the tags, lengths and numbers of an encoded task, or of one header. */
 const FIELD_OVERHEAD_BYTES = 64;
@@ -96,7 +98,7 @@ export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
     task.orderingKey = toKeyText(orderingKey);
     const { taskKey, fairnessKey } = request;
     task.taskKey = toKeyText(taskKey) ?? "";
-    checkFieldNames(request, TASK_FIELDS);
+    checkFields(request, queue, TASK_FIELDS);
     if (request.runAt !== undefined) task.runAt = toEpochMillis("runAt", request.runAt);
     if (request.scheduleAt !== undefined) task.scheduleAt = toEpochMillis("scheduleAt", request.scheduleAt);
     measureText("queue", queue);
@@ -107,6 +109,7 @@ export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
       task.fairnessKey = fairnessKey;
     }
     if (request.after !== undefined) {
+      checkFieldNames(request.after, ["taskKey"], PREDECESSOR_FIELD_PATTERN, "after.");
       task.after = { taskKey: request.after.taskKey, queue: request.after.queue ?? "", callId: "0" };
       byteCount += measurePredecessor(task.after);
     }
@@ -165,10 +168,17 @@ function listHeaders(headers: unknown): Iterable<[unknown, unknown]> {
  * Refuses a field of the API that is misspelled or not in `supportedNames`, because ignoring it would change what the
  * call does. The application's own properties may stay in `request`.
  */
-export function checkFieldNames(request: object, supportedNames: readonly string[]): void {
-  for (const [name, value] of Object.entries(request)) {
-    if (value === undefined || supportedNames.includes(name)) continue;
-    if (API_FIELD_PATTERN.test(name.replaceAll("_", ""))) throw new TypeError(`unsupported field: ${name}`);
+export function checkFields(request: object, queue: string, supportedNames: readonly string[]): void {
+  checkFieldNames(request, supportedNames, API_FIELD_PATTERN);
+  if ("queue" in request && request.queue !== undefined && request.queue !== queue)
+    throw new TypeError(`the field queue differs from the argument queue=${queue}`);
+}
+
+/** Accepts `queue`, which its callers use or compare. */
+function checkFieldNames(fields: object, supportedNames: readonly string[], apiPattern: RegExp, prefix = ""): void {
+  for (const [name, value] of Object.entries(fields)) {
+    if (value === undefined || name === "queue" || supportedNames.includes(name)) continue;
+    if (apiPattern.test(name.replaceAll("_", ""))) throw new TypeError(`unsupported field: ${prefix}${name}`);
   }
 }
 

@@ -1,6 +1,6 @@
 import { createHash } from "node:crypto";
 import type { LeasedTask } from "./protocol.js";
-import { checkFieldNames, STEP_FIELDS, type StepRequest } from "./task-request.js";
+import { checkFields, STEP_FIELDS, type StepRequest } from "./task-request.js";
 import { filterTraceContext, type TraceContext } from "./trace-context.js";
 
 /** A normal return completes the task; an exception or a rejection schedules a retry. */
@@ -63,7 +63,7 @@ export class Task {
    * group, before any later task of its ordering key. If the broker refuses the step, the attempt fails.
    */
   continueWith(queue: string, step: StepRequest): void {
-    checkFieldNames(step, [...STEP_FIELDS, "awaitSignal"]);
+    checkFields(step, queue, [...STEP_FIELDS, "awaitSignal"]);
     this.#attempt.setNextStep(queue, { traceContext: this.traceContext, ...step });
   }
 

@@ -51,6 +51,10 @@ const INVALID_FIELDS = [
   { scheduleAt: 1 },
   { after: "charge" },
   { after: null },
+  { after: { taskKey: "fee", contentDigest: "1" } },
+  { after: { taskKey: "fee", call_id: "1" } },
+  { queue: "refunds" },
+  { callId: "1" },
   { headers: { retries: 3 } },
   { headers: new Map([[1, "EUR"]]) },
   { headers: new Headers({ currency: "EUR" }) },
@@ -278,4 +282,5 @@ test("a call with an invalid or unknown field rejects with INVALID_ARGUMENT", as
 test("a step with a field of a first task is refused", () => {
   const task = new Task(LeasedTask.create(), new AbortController(), { setNextStep() {} });
   assert.throws(() => task.continueWith("q", { payload: "", runAt: new Date() }), /unsupported field: runAt/);
+  assert.throws(() => task.continueWith("q", { payload: "", queue: "other" }), /queue differs/);
 });

@@ -2,8 +2,10 @@
 
 The Java and TypeScript SDKs, and the HTTP and gRPC servers. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [A change of a token's scope ended Python and Go workers](worker-ended-at-scope-change.md)
 - [A connection that lost only requests moved after 20 s](connection-that-loses-requests.md)
 - [A half-closed HTTP/1 connection gets no response](half-closed-request.md)
+- [A handler that had not done its work completed its task](failed-handler-completed-task.md)
 - [A handler's close() blocked a concurrent close()](close-in-handler.md)
 - [A late push started its handler during a pause](late-push-starts-during-pause.md)
 - [A long gRPC refusal changed its status](grpc-trailer-size.md)
@@ -12,14 +14,26 @@ The Java and TypeScript SDKs, and the HTTP and gRPC servers. The [journal](../..
 - [A shutdown during an outage stranded tasks](shutdown-in-outage.md)
 - [A worker of a slow broker joined another cluster](slow-broker-hint-unchecked.md)
 - [A worker on a slow link held tasks without running them](worker-on-slow-link.md)
+- [An asyncio worker lost its leases when handlers used threads](python-default-executor.md)
 - [An empty token file ended the TypeScript lease thread](typescript-lease-thread-token.md)
+- [An error of the SDK counted as a task's failure](handler-without-thread.md)
+- [An exception group hid a permanent failure or a release](python-exception-groups.md)
 - [Arguments of a wrong type in the TypeScript producer](typescript-argument-types.md)
 - [`close()` returned early in a handler of another client](close-in-handler-of-another-client.md)
 - [`getTaskPayload` broke the TypeScript client's connection after a restore](typescript-payload-task-id.md)
 - [Headers in a Map were dropped](typescript-map-headers.md)
 - [Health and reflection calls had no timeout](health-call-timeouts.md)
+- [Python and Go enqueues failed behind a load balancer](silent-connection-behind-load-balancer.md)
+- [Python and Go mishandled requests that wait](python-and-go-waits.md)
+- [Python and Go refused a token file with a byte order mark](token-file-byte-order-mark.md)
+- [Python and Go reported a missing predecessor as final](retryable-from-broker.md)
+- [Python and Go workers discarded hand-outs on a congested link](poll-aborted-on-congested-link.md)
+- [Python logged a handler's exception after the shutdown timeout](python-logged-handler-error.md)
+- [Python repeated a PUT or DELETE after a lost response](python-hidden-repeat.md)
+- [Python stayed at a broker with an invalid certificate](python-invalid-certificate.md)
 - [The SDKs confirmed an enqueue from an outdated lookup](enqueue-confirmed-from-cache.md)
 - [The SDKs retried a poll without a request ID](sdk-poll-without-request-id.md)
 - [The TypeScript SDK ignored unknown fields](typescript-unknown-fields.md)
 - [The TypeScript worker started handlers after `shutdown()`](typescript-handlers-after-shutdown.md)
 - [TypeScript calls rejected with other errors than `FenceqError`](typescript-error-types.md)
+- [TypeScript ignored a task's queue and parts of its predecessor](typescript-queue-and-predecessor-fields.md)

@@ -1,4 +1,5 @@
 import asyncio
+import copy
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import timedelta
@@ -11,7 +12,7 @@ from ._options import ClientOptions, WorkerOptions
 from ._producer import Producer
 from ._request import EnqueueResult, TaskRequest, decode_bytes, encode_base64, encode_task, format_path
 from ._retry import call_broker
-from ._transport import JsonObject, Transport, encode_json
+from ._transport import JsonObject, Transport
 from ._worker import AsyncWorker
 
 
@@ -60,8 +61,7 @@ class AsyncClient:
     ) -> JsonObject:
         """Returns the task's status, whose "result" is bytes. It first waits up to `wait` for the task to finish."""
         path = format_path(queue, "tasks", task_key, orderingKey=ordering_key, waitMillis=convert_to_millis(wait))
-        wait_seconds = wait.total_seconds() if wait else 0
-        status = await self._call_broker("GET", path, None, is_idempotent=True, wait_seconds=wait_seconds)
+        status = await self._call_broker("GET", path, None, is_idempotent=True)
         if "result" in status or "resultBase64" in status:
             status["result"] = decode_bytes(status, "result")
         return status
@@ -111,15 +111,13 @@ class AsyncClient:
         return self._producer
 
     async def _call_broker(
-        self, method: str, path: str, fields: JsonObject | None, *, is_idempotent: bool, wait_seconds: float = 0
+        self, method: str, path: str, fields: JsonObject | None, *, is_idempotent: bool
     ) -> JsonObject:
         self._require_open()
-        deadline = monotonic() + self._options.call_timeout.total_seconds() + wait_seconds
-        body = None if fields is None else encode_json(fields)
+        deadline = monotonic() + self._options.call_timeout.total_seconds()
+        fields = copy.deepcopy(fields)  # Each try encodes them.
         call = asyncio.create_task(
-            call_broker(
-                self._transport, deadline, method, path, body, wait_seconds=wait_seconds, is_idempotent=is_idempotent
-            )
+            call_broker(self._transport, deadline, method, path, fields, is_idempotent=is_idempotent)
         )
         self._calls.add(call)
         call.add_done_callback(self._calls.remove)

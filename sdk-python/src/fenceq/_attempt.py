@@ -41,9 +41,9 @@ class Attempt:
 
     async def _extend_lease(self, deadline: float, *, undelivered: bool | None = None) -> None:
         request_time = monotonic()
-        body = encode_json({"receipt": self._receipt, "undelivered": undelivered})
+        fields = {"receipt": self._receipt, "undelivered": undelivered}
         self._accept_lease(
-            await call_broker(self._transport, deadline, "POST", "/v1/leases/extend", body), request_time
+            await call_broker(self._transport, deadline, "POST", "/v1/leases/extend", fields), request_time
         )
 
     async def _confirm_lease(self) -> bool:
@@ -60,8 +60,17 @@ class Attempt:
         return True
 
     async def _run_handler(self, handler: AsyncHandler) -> _Outcome:
+        error: BaseException | None = None
+
         async def call_handler() -> None:
-            await handler(self._task)
+            nonlocal error
+            try:
+                await handler(self._task)
+            except (asyncio.CancelledError, GeneratorExit, KeyboardInterrupt, SystemExit):
+                raise
+            except BaseException as handler_error:
+                # After the shutdown timeout, nothing awaits this task, and asyncio would log the error's text.
+                error = handler_error
 
         handler_task = asyncio.create_task(call_handler())
         renewal = asyncio.create_task(self._renew_lease())
@@ -74,13 +83,14 @@ class Attempt:
                 handler_task.cancel()
         if not handler_task.done():
             await asyncio.wait([handler_task])
-        error = asyncio.CancelledError() if handler_task.cancelled() else handler_task.exception()
+        if error is None:
+            error = asyncio.CancelledError() if handler_task.cancelled() else handler_task.exception()
         if error is None:
             # Also after a cancellation: an expired lease can complete until the task is leased again.
             return "complete", self._task._completion
         if renewal.done() and not renewal.cancelled():
             return renewal.result()
-        return self._convert_error(error)
+        return self._convert_error(_unwrap_error(error))
 
     async def _renew_lease(self) -> _Outcome:
         """Returns when the handler must be cancelled, with the outcome of a handler that then fails."""
@@ -136,6 +146,19 @@ class Attempt:
     async def _send_receipt(self, action: str, fields: JsonObject) -> JsonObject:
         body = encode_json({"receipt": self._receipt, **fields})
         return await self._transport.send_request(self._transport.broker, "POST", f"/v1/leases/{action}", body)
+
+
+def _unwrap_error(error: BaseException) -> BaseException:
+    """Of an exception group, returns a permanent failure, or else any failure, or else a release."""
+    if not isinstance(error, BaseExceptionGroup):
+        return error
+    return max(map(_unwrap_error, error.exceptions), key=_rank_error)
+
+
+def _rank_error(error: BaseException) -> int:
+    if isinstance(error, TaskFailedError):
+        return 3 if getattr(error, "_fields", {}).get("permanent") else 2
+    return 0 if isinstance(error, TaskReleasedError) else 1
 
 
 def _create_failure(message: str, **fields: object) -> _Outcome:

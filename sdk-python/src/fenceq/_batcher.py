@@ -1,4 +1,5 @@
 import asyncio
+import copy
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -42,7 +43,7 @@ class Batcher:
         except TimeoutError:
             raise FenceqError("OUTCOME_UNKNOWN" if entry.is_sent else "UNAVAILABLE", "the call timed out") from None
         if isinstance(outcome, FenceqError):
-            raise type(outcome)(outcome.code, outcome.detail)  # A shared exception would collect every traceback.
+            raise copy.copy(outcome)  # A shared exception would collect every traceback.
         return outcome
 
     async def close(self) -> None:

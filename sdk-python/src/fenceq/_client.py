@@ -6,11 +6,12 @@ import inspect
 import os
 import threading
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from datetime import timedelta
 from typing import Any, Self, TypeVar
 
 from ._async_client import AsyncClient
+from ._handler_threads import HandlerThreads
 from ._options import ClientOptions, WorkerOptions
 from ._request import EnqueueResult, TaskRequest, encode_task
 from ._task import Task
@@ -40,7 +41,7 @@ class _LoopThread:
 
         def copy_outcome(source: asyncio.Future[_Result]) -> None:
             error = RuntimeError("the client is closed") if source.cancelled() else source.exception()
-            future.set_exception(error) if error else future.set_result(source.result())
+            future.set_result(source.result()) if error is None else future.set_exception(error)
 
         def start_on_loop() -> None:
             try:
@@ -173,21 +174,18 @@ class Client:
         if inspect.iscoroutinefunction(handler):
             raise TypeError("handler is a coroutine function, which needs an AsyncClient")
         worker_options = options or WorkerOptions()
-        executor = ThreadPoolExecutor(worker_options.concurrency, "fenceq-handler")
-
-        async def run_on_thread(task: Task) -> None:
-            future = asyncio.get_running_loop().run_in_executor(executor, _call_handler, handler, task)
-            try:
-                error = await asyncio.shield(future)
-            except asyncio.CancelledError:
-                error = await future  # A thread cannot be interrupted, so it keeps its slot until it ends.
-            if error:
-                raise error
 
         def start_on_loop() -> Worker:
-            worker = self._client.start_worker(queues, run_on_thread, worker_options)
-            worker._termination.add_done_callback(lambda _: executor.shutdown(wait=False))
-            return Worker(self._loop_thread, worker)
+            threads = HandlerThreads(handler, worker_options.concurrency)
+            try:
+                async_worker = self._client.start_worker(queues, threads.run_handler, worker_options)
+            except Exception:
+                threads.close()
+                raise
+            async_worker._termination.add_done_callback(lambda _: threads.close())
+            worker = Worker(self._loop_thread, async_worker)
+            threads.stop_worker = worker.stop
+            return worker
 
         return self._loop_thread.call_function(start_on_loop)
 
@@ -197,16 +195,3 @@ class Client:
     def _prepare_enqueue(self, queue: str, task: TaskRequest) -> Callable[[], Awaitable[EnqueueResult]]:
         encoded_task = encode_task(queue, task)
         return lambda: self._client._get_producer().enqueue_task(encoded_task)
-
-
-def _call_handler(handler: Callable[[Task], object], task: Task) -> Exception | None:
-    """Returns the handler's error, because a future cannot carry StopIteration, and SystemExit would end the loop."""
-    try:
-        result = handler(task)
-    except Exception as error:
-        return error
-    except BaseException as error:
-        return RuntimeError(f"the handler raised {type(error).__name__}")
-    if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
-        return TypeError(f"the handler returned a {type(result).__name__}, so its work has not run")
-    return None

@@ -1,22 +1,24 @@
 from datetime import timedelta
 
+# For the errors that the SDK itself creates. A broker's error says whether it is retryable.
 _RETRYABLE_CODES = frozenset({"OVERLOADED", "UNAVAILABLE", "OUTCOME_UNKNOWN"})
 
 
 class FenceqError(Exception):
     """The final failure of a call. `code` is one of the API's error codes."""
 
-    def __init__(self, code: str, detail: str) -> None:
+    def __init__(self, code: str, detail: str, *, is_retryable: bool | None = None) -> None:
         super().__init__(code, detail)
         self.code = code
         self.detail = detail
+        self._is_retryable = code in _RETRYABLE_CODES if is_retryable is None else is_retryable
 
     def __str__(self) -> str:
         return f"{self.code}: {self.detail}"
 
     @property
     def is_retryable(self) -> bool:
-        return self.code in _RETRYABLE_CODES
+        return self._is_retryable
 
     @property
     def is_outcome_unknown(self) -> bool:

@@ -1,17 +1,21 @@
 import asyncio
 import random
+import re
 from collections.abc import Awaitable, Callable
 from time import monotonic
 from typing import TypeVar
 
 from ._errors import FenceqError
-from ._transport import JsonObject, Transport
+from ._transport import JsonObject, Transport, encode_json
 
 _Result = TypeVar("_Result")
 
 _INITIAL_BACKOFF_SECONDS = 0.01
 _MAX_BACKOFF_SECONDS = 2.0
 _MIN_RETRY_COUNT_AFTER_OVERLOAD = 4
+# A broker refuses a longer wait at once.
+_MAX_WAIT_MILLIS = 999_999
+_WAIT_PATTERN = re.compile(r"(?<=[?&]waitMillis=)\d{1,6}(?=&|$)")
 
 
 def compute_backoff_seconds(retry_count: int) -> float:
@@ -19,9 +23,13 @@ def compute_backoff_seconds(retry_count: int) -> float:
 
 
 async def retry_until(
-    deadline: float, make_try: Callable[[float], Awaitable[_Result]], *, is_idempotent: bool = True
+    deadline: float,
+    make_try: Callable[[float], Awaitable[_Result]],
+    *,
+    is_idempotent: bool = True,
+    is_read_only: bool = False,
 ) -> _Result:
-    """Repeats `make_try(deadline)` after retryable errors. The failure is OUTCOME_UNKNOWN if that of any try was."""
+    """Repeats `make_try(deadline)` after retryable errors. A change fails with OUTCOME_UNKNOWN if any try did."""
     failure = FenceqError("UNAVAILABLE", "the call timed out before it was sent")
     may_be_applied = False
     retry_count = 0
@@ -30,7 +38,7 @@ async def retry_until(
             return await make_try(deadline)
         except FenceqError as error:
             failure = error
-        may_be_applied |= failure.is_outcome_unknown
+        may_be_applied |= failure.is_outcome_unknown and not is_read_only
         if not failure.is_retryable or (may_be_applied and not is_idempotent):
             break
         if failure.code == "OVERLOADED":
@@ -45,16 +53,31 @@ async def call_broker(
     deadline: float,
     method: str,
     path: str,
-    body: bytes | None = None,
+    fields: JsonObject | None = None,
     *,
-    wait_seconds: float = 0,
     is_idempotent: bool = True,
 ) -> JsonObject:
+    """A `waitMillis` in `path` or `fields` extends `deadline`, and each try asks for the rest of that wait."""
+    query_match = _WAIT_PATTERN.search(path)
+    wait_millis = int(query_match[0]) if query_match else (fields or {}).get("waitMillis")
+    if not isinstance(wait_millis, int) or not 0 < wait_millis <= _MAX_WAIT_MILLIS:
+        wait_millis = 0
+    start_time = monotonic()
+
     async def make_try(deadline: float) -> JsonObject:
+        remaining_millis = max(0, wait_millis - int((monotonic() - start_time) * 1000))
+        try_path, try_fields = path, fields
+        if wait_millis and query_match:
+            try_path = _WAIT_PATTERN.sub(str(remaining_millis), path)
+        elif wait_millis and fields:
+            try_fields = {**fields, "waitMillis": remaining_millis}
+        body = None if try_fields is None else encode_json(try_fields)
         try:
             async with asyncio.timeout(deadline - monotonic()):
-                return await transport.send_request(transport.broker, method, path, body, wait_seconds)
+                return await transport.send_request(transport.broker, method, try_path, body, remaining_millis / 1000)
         except TimeoutError:
             raise FenceqError("OUTCOME_UNKNOWN", "the call timed out") from None
 
-    return await retry_until(deadline, make_try, is_idempotent=is_idempotent)
+    return await retry_until(
+        deadline + wait_millis / 1000, make_try, is_idempotent=is_idempotent, is_read_only=method == "GET"
+    )

@@ -2,13 +2,13 @@
 
 import asyncio
 import contextlib
-import io
 import json
 import logging
+import os
 import random
 import re
 import ssl
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from time import monotonic
@@ -17,6 +17,7 @@ from typing import Any
 import aiohttp
 from yarl import URL
 
+from ._connector import Connector, start_request
 from ._errors import FenceqError, OrderingKeySuspendedError
 from ._options import ClientOptions
 
@@ -25,10 +26,12 @@ JsonObject = dict[str, Any]
 logger = logging.getLogger("fenceq")
 
 _MAX_BODY_BYTES = 8 << 20
-# Beyond this, aiohttp warns about a body that is not a stream.
-_MAX_UNSTREAMED_BYTES = 1 << 20
+# The response timeout restarts whenever the socket has accepted this much.
+_UPLOAD_CHUNK_BYTES = 128 << 10
 # A broker works on a request for 5 s, beyond its wait and its transfer.
 _RESPONSE_TIMEOUT_SECONDS = 7.0
+# A proxy's buffer can hide an upload's progress. For this long after a slow one, timeouts allow for the minimum rate.
+_SLOW_UPLOAD_SECONDS = 60.0
 _MIN_LINK_BYTES_PER_SECOND = 32 << 10
 _BODY_TIMEOUT_SECONDS = 90.0
 # Above the wait of a poll, so that an idle worker sends no probes.
@@ -50,7 +53,7 @@ def encode_json(fields: JsonObject) -> bytes:
 def parse_problem(problem: JsonObject) -> FenceqError:
     if problem["code"] == "UNAVAILABLE" and not problem.get("retryable"):  # The call precedes a restore.
         return OrderingKeySuspendedError("UNAVAILABLE", f"{problem.get('detail')}; resume the key")
-    return FenceqError(problem["code"], problem.get("detail", ""))
+    return FenceqError(problem["code"], problem.get("detail", ""), is_retryable=problem.get("retryable"))
 
 
 @dataclass(eq=False)
@@ -83,9 +86,8 @@ class Transport:
         self.broker = self._brokers[address_list.index(options.preferred_address or random.choice(address_list))]
         self._token_file = options.token_file
         self._token_read_time = monotonic()
-        self._headers = _create_headers(
-            options.token if self._token_file is None else Path(self._token_file).read_text()
-        )
+        self._headers = _create_headers(options.token if self._token_file is None else _read_token(self._token_file))
+        self._slow_upload_deadline = 0.0
         self._session: aiohttp.ClientSession | None = None
         self._is_closed = False
 
@@ -103,29 +105,52 @@ class Transport:
         if body_bytes > _MAX_BODY_BYTES:
             raise FenceqError("PAYLOAD_TOO_LARGE", f"the request has {body_bytes} bytes, of at most {_MAX_BODY_BYTES}")
         session = self._get_session()
-        data = io.BytesIO(body) if body and body_bytes > _MAX_UNSTREAMED_BYTES else body
-        timeout = asyncio.timeout(_RESPONSE_TIMEOUT_SECONDS + wait_seconds + body_bytes / _MIN_LINK_BYTES_PER_SECOND)
+        timeout = asyncio.timeout(None)
+        response_seconds = _RESPONSE_TIMEOUT_SECONDS + wait_seconds
+        if monotonic() < self._slow_upload_deadline:
+            response_seconds += body_bytes / _MIN_LINK_BYTES_PER_SECOND
+
+        def restart_timeout(seconds: float) -> None:
+            if timeout in broker.request_timeouts and not timeout.expired():
+                timeout.reschedule(asyncio.get_running_loop().time() + seconds)
+
+        async def stream_body(content: bytes) -> AsyncIterator[bytes]:
+            for offset in range(0, len(content), _UPLOAD_CHUNK_BYTES):
+                yield content[offset : offset + _UPLOAD_CHUNK_BYTES]
+                restart_timeout(response_seconds)
+
+        headers = self._get_headers()
+        if call_age_seconds >= _MIN_SENT_CALL_AGE_SECONDS:
+            headers = {**headers, "Fenceq-Call-Age-Millis": str(int(call_age_seconds * 1000))}
+        data: bytes | AsyncIterator[bytes] | None = body
+        if body and body_bytes > _UPLOAD_CHUNK_BYTES:
+            data, headers = stream_body(body), {**headers, "Content-Length": str(body_bytes)}
+        start_time, state = monotonic(), start_request()
         try:
             async with timeout:
                 self._monitor_request(broker, timeout)
+                restart_timeout(response_seconds)
                 url = URL(broker.url + path, encoded=True)
-                headers = self._get_headers()
-                if call_age_seconds >= _MIN_SENT_CALL_AGE_SECONDS:
-                    headers = {**headers, "Fenceq-Call-Age-Millis": str(int(call_age_seconds * 1000))}
                 async with session.request(method, url, data=data, headers=headers, allow_redirects=False) as response:
-                    broker.record_response()
-                    if not response.content.is_eof() and not timeout.expired():
-                        timeout.reschedule(asyncio.get_running_loop().time() + _BODY_TIMEOUT_SECONDS)
-                    return _parse_response(response.status, await response.read())
+                    if not response.content.is_eof():
+                        restart_timeout(_BODY_TIMEOUT_SECONDS)
+                    return _parse_response(response.status, await _read_body(broker, response))
         except FenceqError as error:
             failure = error
-        except aiohttp.ClientConnectorError as error:
-            failure = FenceqError("UNAVAILABLE", f"cannot connect to {broker.url}: {error.os_error}")
         except Exception as error:
+            if isinstance(error, TimeoutError):
+                # Behind a load balancer, the idle connections can lead to the same lost broker.
+                self._discard_connections()
             # Some of these errors hold the request's headers, so only the type is kept.
-            failure = FenceqError("OUTCOME_UNKNOWN", f"{broker.url} did not answer: {type(error).__name__}")
+            reason = error if isinstance(error, aiohttp.ClientConnectorError) else type(error).__name__
+            if state.is_connected:
+                failure = FenceqError("OUTCOME_UNKNOWN", f"{broker.url} did not answer: {reason}")
+            else:
+                failure = FenceqError("UNAVAILABLE", f"cannot connect to {broker.url}: {reason}")
         finally:
             broker.request_timeouts.discard(timeout)
+            if body_bytes > _MIN_LINK_BYTES_PER_SECOND and monotonic() - start_time >= _RESPONSE_TIMEOUT_SECONDS:
+                self._slow_upload_deadline = monotonic() + _SLOW_UPLOAD_SECONDS
         self.record_failure(broker, failure)
         raise failure
 
@@ -147,18 +172,20 @@ class Transport:
         if self._is_closed:
             raise RuntimeError("the client is closed")
         if self._session is None:
-            # The callers limit their requests. A limit here would let waiting polls delay lease extensions.
-            connector = aiohttp.TCPConnector(limit=0, ssl=self._tls or True)
             self._session = aiohttp.ClientSession(
-                connector=connector, timeout=aiohttp.ClientTimeout(), cookie_jar=aiohttp.DummyCookieJar()
+                connector=Connector(self._tls), timeout=aiohttp.ClientTimeout(), cookie_jar=aiohttp.DummyCookieJar()
             )
         return self._session
+
+    def _discard_connections(self) -> None:
+        if self._session and isinstance(connector := self._session.connector, Connector):
+            connector.discard_connections()
 
     def _get_headers(self) -> dict[str, str]:
         if self._token_file is not None and monotonic() - self._token_read_time >= _TOKEN_REFRESH_SECONDS:
             self._token_read_time = monotonic()
             try:
-                self._headers = _create_headers(Path(self._token_file).read_text())
+                self._headers = _create_headers(_read_token(self._token_file))
             except (OSError, ValueError):
                 logger.warning("Keeping the previous token, because %s is unreadable or invalid", self._token_file)
         return self._headers
@@ -178,6 +205,7 @@ class Transport:
                 await asyncio.sleep(remaining_seconds)
                 continue
             probe_start = monotonic()
+            start_request()
             with contextlib.suppress(aiohttp.ClientError, OSError):
                 async with asyncio.timeout(broker.probe_timeout_seconds):
                     async with self._get_session().get(broker.url + "/healthz", allow_redirects=False) as response:
@@ -190,6 +218,22 @@ class Transport:
                 while broker.request_timeouts:
                     if not (timeout := broker.request_timeouts.pop()).expired():
                         timeout.reschedule(0)
+
+
+async def _read_body(broker: Broker, response: aiohttp.ClientResponse) -> bytes:
+    """Any byte ends a silence, because on a slow link a probe waits behind the body."""
+    chunks = []
+    broker.silence_start = monotonic()
+    async for chunk in response.content.iter_any():
+        broker.silence_start = monotonic()
+        chunks.append(chunk)
+    broker.record_response()
+    return b"".join(chunks)
+
+
+def _read_token(token_file: str | os.PathLike[str]) -> str:
+    """Drops a byte order mark. The text of a UnicodeError would quote the token."""
+    return Path(token_file).read_text("utf-8-sig", errors="replace")
 
 
 def _create_headers(token: str | None) -> dict[str, str]:

@@ -74,6 +74,7 @@ class AsyncWorker:
 
     async def _poll_until_stopped(self) -> None:
         failure_count = 0
+        is_authenticated = False
         while not self._stopping.is_set():
             free_slot_count = self._options.concurrency - len(self._attempts)
             if free_slot_count == 0:
@@ -84,7 +85,9 @@ class AsyncWorker:
             try:
                 response = await self._poll_tasks(min(free_slot_count, _MAX_POLL_TASKS))
             except FenceqError as error:
-                if not error.is_retryable:
+                if error.code == "UNAUTHENTICATED" and is_authenticated:
+                    is_authenticated = False  # Any change of the token's scope ends a waiting poll in this way.
+                elif not error.is_retryable:
                     logger.error("The worker stops, because its poll was refused: %s", error)
                     raise
                 if failure_count == 0:
@@ -93,7 +96,7 @@ class AsyncWorker:
                     await asyncio.wait_for(self._stopping.wait(), compute_backoff_seconds(failure_count))
                 failure_count += 1
                 continue
-            failure_count = 0
+            failure_count, is_authenticated = 0, True
             if not self._connected.done():
                 self._connected.set_result(None)
             for fields in response["tasks"]:

@@ -1,13 +1,17 @@
 package io.fenceq.client;
 
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link TaskHandler} on a thread pool, and interrupts it when its task is cancelled. */
 final class BlockingHandlerAdapter implements AsyncTaskHandler {
@@ -16,6 +20,8 @@ final class BlockingHandlerAdapter implements AsyncTaskHandler {
         private static final long serialVersionUID = 1;
     }
 
+    private static final Logger logger = LoggerFactory.getLogger(BlockingHandlerAdapter.class);
+    private static final Duration NO_THREAD_DELAY = Duration.ofSeconds(1);
     private static final ThreadLocal<Object> CURRENT_CLIENT = new ThreadLocal<>();
 
     /** Identifies the client that has started the worker. */
@@ -47,7 +53,7 @@ final class BlockingHandlerAdapter implements AsyncTaskHandler {
                 null);
         task.addCancellationListener(() -> call.cancel(true));
         var result = new CompletableFuture<@Nullable Void>();
-        executor.execute(() -> {
+        Runnable runCall = () -> {
             call.run();
             Throwable cause = isStarted.get() ? failure.get() : new NotStartedException();
             if (cause == null) {
@@ -55,7 +61,15 @@ final class BlockingHandlerAdapter implements AsyncTaskHandler {
             } else {
                 result.completeExceptionally(cause);
             }
-        });
+        };
+        try {
+            executor.execute(runCall);
+        } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+            // The task has not failed.
+            logger.warn(
+                    "Releasing {}, because no thread can run its handler: {}", task.attemptId(), noThread.toString());
+            throw TaskReleasedException.withDelay(NO_THREAD_DELAY);
+        }
         return result;
     }
 

@@ -50,13 +50,14 @@ func NewClient(options ClientOptions) (*Client, error) {
 		return nil, err
 	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
-	return &Client{t, &producer{
+	p := &producer{
 		callTimeout:     cmp.Or(options.CallTimeout, 30*time.Second),
 		maxPendingBytes: cmp.Or(options.MaxPendingBytes, 64<<20),
 		batcher:         &batcher{transport: t, lifetime: lifetime},
-		suspensions:     &suspensions{transport: t, keys: map[string]suspendedKey{}, groupsByQueue: map[string]string{}},
 		queuesByKey:     map[string]*callQueue{},
-	}, endLifetime}, nil
+	}
+	p.suspensions = suspensions{lookups: lookups{t, &p.mutex, map[string]string{}}, failedTasksByKey: map[string][]*failedTask{}}
+	return &Client{t, p, endLifetime}, nil
 }
 
 // EnqueueTask returns after the commit. A failure suspends the task's ordering key; see ErrOrderingKeySuspended. If
@@ -75,13 +76,13 @@ func (c *Client) SubmitTasks(queue string, tasks ...TaskRequest) *PendingEnqueue
 	return c.producer.submitTasks(queue, tasks)
 }
 
-// ResumeOrderingKey ends a suspension, and accepts that the failed tasks are missing or commit later.
+// ResumeOrderingKey ends a suspension. The calls that wait behind it fail, and failed tasks stay missing or commit later.
 func (c *Client) ResumeOrderingKey(queue, orderingKey string) {
-	c.producer.suspensions.resumeKey(queue, orderingKey)
+	c.producer.resumeKey(queue, orderingKey)
 }
 
 // ResumeAllOrderingKeys does so for every key.
-func (c *Client) ResumeAllOrderingKeys() { c.producer.suspensions.resumeAllKeys() }
+func (c *Client) ResumeAllOrderingKeys() { c.producer.resumeAllKeys() }
 
 // CreateQueue creates the queue, or confirms an identical one. settings has the names of the HTTP API, and may be nil.
 func (c *Client) CreateQueue(ctx context.Context, queue, orderingGroup string, settings map[string]any) error {

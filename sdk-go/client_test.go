@@ -38,6 +38,8 @@ func (s *stubBroker) ServeHTTP(response http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(response, `{"results": [%s]}`, strings.Repeat(`,{"task": {"taskId": "1"}}`, len(body.Tasks))[1:])
 	case strings.Contains(path, "/tasks/"):
 		http.Error(response, `{"code": "TASK_NOT_FOUND", "retryable": false}`, http.StatusNotFound)
+	case path == "/v1/queues/foreign":
+		refuseRequest("PERMISSION_DENIED", false)(response, r)
 	default:
 		group, _, _ := strings.Cut(strings.TrimPrefix(path, "/v1/queues/"), ".")
 		fmt.Fprintf(response, `{"orderingGroup": %q}`, group)
@@ -115,6 +117,39 @@ func TestKeyWithTooManyFailedTasksNeedsResume(t *testing.T) {
 	assertResult(t, client.SubmitTasks("foreign", tasks[0]), "many enqueues")
 	client.ResumeOrderingKey("foreign", "7")
 	assertResult(t, client.SubmitTasks("own", tasks[0]), "")
+}
+
+func TestLostOrderSuspendsOnlyItsGroup(t *testing.T) {
+	broker := &stubBroker{gate: make(chan struct{})}
+	close(broker.gate)
+	var hasRefused atomic.Bool
+	client := connectToHandler(t, ClientOptions{}, func(response http.ResponseWriter, r *http.Request) {
+		if hasRefused.Swap(true) {
+			broker.ServeHTTP(response, r)
+		} else {
+			refuseRequest(CodeUnavailable, false)(response, r)
+		}
+	})
+	task := TaskRequest{TaskKey: "charge", OrderingKey: "7"}
+	for _, queue := range []string{"pay.charges", "pay.charges", "pay.refunds"} {
+		assertResult(t, client.SubmitTasks(queue, task), "resume the key")
+	}
+	assertResult(t, client.SubmitTasks("mail.receipts", task), "")
+	client.ResumeOrderingKey("pay.fees", "7")
+	assertResult(t, client.SubmitTasks("pay.charges", task), "")
+}
+
+func TestResumeFailsCallsBehindFailedOne(t *testing.T) {
+	for _, resumeKey := range []func(*Client){(*Client).ResumeAllOrderingKeys, func(c *Client) { c.ResumeOrderingKey("foreign", "7") }} {
+		client, broker := startClient(t, ClientOptions{})
+		charge := client.SubmitTasks("foreign", TaskRequest{TaskKey: "charge", OrderingKey: "7"})
+		refund := client.SubmitTasks("pay.refunds", TaskRequest{TaskKey: "refund", OrderingKey: "7"})
+		close(broker.gate)
+		assertResult(t, charge, "PERMISSION_DENIED")
+		resumeKey(client)
+		assertResult(t, client.SubmitTasks("pay.charges", TaskRequest{TaskKey: "charge", OrderingKey: "7"}), "")
+		assertResult(t, refund, "suspended")
+	}
 }
 
 func TestShutdownTimeoutCancelsHandler(t *testing.T) {

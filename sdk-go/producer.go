@@ -1,6 +1,7 @@
 package fenceq
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -14,17 +15,19 @@ type enqueueCall struct {
 	orderingKey string
 	tasks       []encodedTask
 	// resultIndexes has the index of each task among the caller's.
-	resultIndexes                 []int
-	byteCount                     int
-	deadline                      time.Time
-	refusal                       *Error
-	mayBeApplied, mustBeSentAlone bool
+	resultIndexes                         []int
+	byteCount                             int
+	deadline                              time.Time
+	refusal                               *Error
+	isSent, mayBeApplied, mustBeSentAlone bool
+	// rejection is set if a resume has found the call behind a failure. The call then fails at its turn.
+	rejection *failure
 	// outcome is set before done is closed.
 	outcome enqueueOutcome
 	done    chan struct{}
 }
 
-// callQueue holds the calls of one ordering key that wait for their turn, or one call without a key.
+// callQueue holds the calls of one ordering key that have no result, or one call without a key.
 type callQueue struct {
 	orderingKey string
 	calls       []*enqueueCall
@@ -35,10 +38,11 @@ type producer struct {
 	callTimeout     time.Duration
 	maxPendingBytes int
 	batcher         *batcher
-	suspensions     *suspensions
 	senders         sync.WaitGroup
 
+	// mutex also guards the pending calls. A sender holds it except during requests.
 	mutex        sync.Mutex
+	suspensions  suspensions
 	queuesByKey  map[string]*callQueue
 	pendingBytes int
 	isClosed     bool
@@ -101,6 +105,22 @@ func (p *producer) submitTasks(queue string, tasks []TaskRequest) *PendingEnqueu
 	return pending
 }
 
+func (p *producer) resumeKey(queue, key string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var calls []*enqueueCall
+	if pending := p.queuesByKey[key]; pending != nil {
+		calls = pending.calls
+	}
+	p.suspensions.resumeKey(&queue, key, calls)
+}
+
+func (p *producer) resumeAllKeys() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.suspensions.resumeAllKeys(p.queuesByKey)
+}
+
 func (p *producer) close() {
 	p.mutex.Lock()
 	p.isClosed = true
@@ -135,102 +155,85 @@ func (p *producer) addCall(call *enqueueCall) {
 
 func (p *producer) sendCalls(queue *callQueue) {
 	defer p.senders.Done()
-	for {
-		// Only this goroutine can suspend the key.
-		mayBeSuspended := queue.orderingKey != "" && p.suspensions.mayBeSuspended(queue.orderingKey)
-		batch := p.takeCalls(queue, !mayBeSuspended)
-		if len(batch) == 0 {
-			return
-		}
-		first := batch[0]
-		if first.refusal != nil {
-			p.resolveCall(first, enqueueOutcome{failure: first.refusal})
-			continue
-		}
-		if mayBeSuspended {
-			if rejection := p.suspensions.checkCall(queue.orderingKey, first.tasks, first.deadline); rejection != nil {
-				p.finishCall(first, enqueueOutcome{failure: rejection})
-				continue
-			}
-		}
-		if unresolved := p.sendTogether(batch); len(unresolved) > 0 {
-			p.mutex.Lock()
-			queue.calls = slices.Concat(unresolved, queue.calls)
-			p.mutex.Unlock()
-		}
-	}
-}
-
-// takeCalls returns the first call, and those behind it that fit into the same atomic request. It drops an empty queue.
-func (p *producer) takeCalls(queue *callQueue, mayCombine bool) []*enqueueCall {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(queue.calls) == 0 {
-		delete(p.queuesByKey, queue.orderingKey)
-		return nil
+	for len(queue.calls) > 0 {
+		first := queue.calls[0]
+		if first.refusal != nil && first.rejection == nil {
+			p.resolveFirstCall(queue, enqueueOutcome{failure: first.refusal})
+		} else if queue.orderingKey == "" || (first.rejection == nil && !p.suspensions.mayBeSuspended(queue.orderingKey)) {
+			p.sendTogether(queue, queue.countCombinableCalls())
+		} else if rejection := p.suspensions.checkCall(first); rejection != nil {
+			p.finishFirstCall(queue, enqueueOutcome{failure: cmp.Or(first.refusal, rejection)})
+		} else {
+			p.sendTogether(queue, 1)
+		}
 	}
-	first := queue.calls[0]
-	mayCombine = mayCombine && first.refusal == nil && !first.mustBeSentAlone
+	delete(p.queuesByKey, queue.orderingKey)
+}
+
+// countCombinableCalls counts the first call, and those behind it that fit into the same atomic request.
+func (q *callQueue) countCombinableCalls() int {
+	first := q.calls[0]
 	count, taskCount, byteCount := 1, len(first.tasks), first.byteCount
-	for ; mayCombine && count < len(queue.calls); count++ {
-		call := queue.calls[count]
+	for ; !first.mustBeSentAlone && count < len(q.calls); count++ {
+		call := q.calls[count]
 		taskCount, byteCount = taskCount+len(call.tasks), byteCount+call.byteCount
 		isFull := taskCount > maxBatchTasks || byteCount > maxBatchBytes
-		if isFull || call.refusal != nil || call.tasks[0].queue != first.tasks[0].queue {
+		if isFull || call.refusal != nil || call.rejection != nil || call.tasks[0].queue != first.tasks[0].queue {
 			break
 		}
 	}
-	batch := slices.Clone(queue.calls[:count])
-	clear(queue.calls[:count])
-	queue.calls = queue.calls[count:]
-	return batch
+	return count
 }
 
-// sendTogether returns the calls for which a failure need not be final.
-func (p *producer) sendTogether(batch []*enqueueCall) (unresolved []*enqueueCall) {
+// sendTogether sends the first callCount calls. Those for which a failure need not be final stay in queue.
+func (p *producer) sendTogether(queue *callQueue, callCount int) {
+	batch := slices.Clone(queue.calls[:callCount])
 	var tasks []encodedTask
 	for _, call := range batch {
-		tasks = append(tasks, call.tasks...)
+		tasks, call.isSent = append(tasks, call.tasks...), true
 	}
 	var firstCallTime time.Time
-	if key := batch[0].orderingKey; key != "" {
-		firstCallTime = p.suspensions.getFirstCallTime(key, tasks)
+	if queue.orderingKey != "" {
+		firstCallTime = p.suspensions.getFirstCallTime(queue.orderingKey, tasks)
 	}
 	var outcome enqueueOutcome
+	p.mutex.Unlock()
 	failure := retryUntil(context.Background(), batch[0].deadline, idempotentChange, func(ctx context.Context) *Error {
 		outcome = p.batcher.sendTasks(ctx, tasks, firstCallTime)
 		return outcome.failure
 	})
+	p.mutex.Lock()
 	if failure == nil {
 		for _, call := range batch {
 			results := outcome.results[:len(call.tasks)]
 			outcome.results = outcome.results[len(results):]
-			p.resolveCall(call, enqueueOutcome{results: results})
+			p.resolveFirstCall(queue, enqueueOutcome{results: results})
 		}
-		return nil
+		return
 	}
 	for _, call := range batch {
-		call.mayBeApplied, call.mustBeSentAlone = call.mayBeApplied || failure.IsOutcomeUnknown(), true
+		call.mayBeApplied = call.mayBeApplied || failure.IsOutcomeUnknown()
+		call.isSent, call.mustBeSentAlone = false, true
 	}
 	// Before the deadline, any one call can have caused the failure, so each gets its own answer.
-	if len(batch) > 1 && time.Now().Before(batch[0].deadline) {
-		return batch
+	if len(batch) == 1 || !time.Now().Before(batch[0].deadline) {
+		p.resolveFirstCall(queue, enqueueOutcome{failure: failure})
 	}
-	p.resolveCall(batch[0], enqueueOutcome{failure: failure})
-	return batch[1:]
 }
 
-func (p *producer) resolveCall(call *enqueueCall, outcome enqueueOutcome) {
-	if call.orderingKey != "" {
-		p.suspensions.recordOutcome(call.orderingKey, call.tasks, outcome.failure)
+func (p *producer) resolveFirstCall(queue *callQueue, outcome enqueueOutcome) {
+	if queue.orderingKey != "" {
+		p.suspensions.recordOutcome(queue.calls[0], outcome.failure)
 	}
-	p.finishCall(call, outcome)
+	p.finishFirstCall(queue, outcome)
 }
 
-func (p *producer) finishCall(call *enqueueCall, outcome enqueueOutcome) {
-	p.mutex.Lock()
+func (p *producer) finishFirstCall(queue *callQueue, outcome enqueueOutcome) {
+	call := queue.calls[0]
+	queue.calls[0], queue.calls = nil, queue.calls[1:]
 	p.pendingBytes -= call.byteCount
-	p.mutex.Unlock()
 	if outcome.failure != nil && call.mayBeApplied {
 		outcome.failure = outcome.failure.withUnknownOutcome()
 	}

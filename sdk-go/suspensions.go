@@ -1,227 +1,239 @@
 package fenceq
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 )
 
 const (
 	maxFailedTasksPerKey = 10_000
 	maxFailedTasks       = 500_000
-	maxCachedGroups      = 200_000
-	lookupTimeout        = time.Second
 )
 
+type failure struct {
+	queue string
+	// causeQueue is that of the task whose failure made this one fail. Resuming it removes this task too.
+	causeQueue string
+	resumes    []resume
+}
+
 type failedTask struct {
-	taskIdentity
+	failure
+	identity      taskIdentity
+	index         int
 	contentDigest *uint64
 	callTime      time.Time
 	// checkedTime is when it last failed, or was found missing for a rejection. Earlier calls, which can be many, need no lookups.
 	checkedTime time.Time
-	// causeQueue is that of the task whose failure made this one fail. Resuming it removes this task too.
-	causeQueue string
+	// The order behind this task is lost, by a restore or by too many failed tasks, so its commit does not help.
+	requiresResume bool
 }
 
-type suspendedKey struct {
-	// failedTasks is in the order of their first calls.
-	failedTasks []failedTask
-	// The key's order is lost in queuesToResume, by a restore or by too many failed tasks. Each needs a resume.
-	queuesToResume []string
-}
+func (t *failedTask) isRepeatable() bool { return !t.requiresResume && len(t.resumes) == 0 }
 
-func (k suspendedKey) findTask(identity taskIdentity) int {
-	return slices.IndexFunc(k.failedTasks, func(failed failedTask) bool { return failed.taskIdentity == identity })
+func (t *failedTask) describeSuspension() string {
+	if len(t.resumes) > 0 {
+		return fmt.Sprintf("the group of the queue %q or of the resumed one is not yet known; repeat the call", t.queue)
+	} else if t.requiresResume {
+		return fmt.Sprintf("too many enqueues have failed, or one precedes a restore; resume the key in the queue %q", t.queue)
+	}
+	return fmt.Sprintf("the enqueue of the task key %q to the queue %q failed; repeat it or resume the key", t.identity.taskKey, t.queue)
 }
 
 // suspensions remembers the failed enqueues of each ordering key, and decides which calls may follow them. A task's
-// first call fixes its position in its key, until the task is committed or the key is resumed.
+// first call fixes its position in its key, until the task is committed or the key is resumed. The caller of each
+// method holds the mutex of lookups.
 type suspensions struct {
-	transport *transport
-
-	// mutex is released during lookups.
-	mutex               sync.Mutex
-	keys                map[string]suspendedKey
+	lookups
+	// Each slice is sorted by index.
+	failedTasksByKey    map[string][]*failedTask
 	failedTaskCount     int
 	areAllKeysSuspended bool
-	groupsByQueue       map[string]string
+	lastIndex           int
 }
 
 func (s *suspensions) mayBeSuspended(key string) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	_, isSuspended := s.keys[key]
-	return isSuspended || s.areAllKeysSuspended
+	return s.areAllKeysSuspended || len(s.failedTasksByKey[key]) > 0
 }
 
-// checkCall records and returns a rejection if tasks, which share a queue, would overtake an uncommitted task.
-func (s *suspensions) checkCall(key string, tasks []encodedTask, deadline time.Time) *Error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	reject := func(causeQueue, reason string) *Error {
-		s.addTasks(key, tasks, causeQueue)
-		detail := fmt.Sprintf("the ordering key %q is suspended: %s", key, reason)
-		return &Error{Code: CodeUnavailable, Detail: detail, cause: ErrOrderingKeySuspended}
-	}
-	s.lookUpGroups(key, tasks[0].queue, deadline)
-	for confirmedTasks := map[taskIdentity]bool{}; ; {
+// checkCall records and returns a rejection if call would overtake an uncommitted task.
+func (s *suspensions) checkCall(call *enqueueCall) *Error {
+	key, queue := call.orderingKey, call.tasks[0].queue
+	refusedQueues := s.lookUpGroups(s.listQueues(call), call.deadline)
+	s.decideResumes(key, refusedQueues)
+	for confirmedTasks := map[taskIdentity]bool{}; call.rejection == nil; {
 		if s.areAllKeysSuspended {
-			return reject(tasks[0].queue, "too many enqueues have failed; resume all ordering keys")
-		} else if queues := s.keys[key].queuesToResume; len(queues) > 0 {
-			return reject(queues[0], "too many enqueues have failed, or one precedes a restore; resume the key")
+			return createRejection(key, "too many enqueues have failed; resume all ordering keys")
 		}
-		task, failed, isOvertaking := s.findOvertakingTask(key, tasks, maps.Clone(confirmedTasks))
-		// A late try or another client may have committed the failed task. A duplicate overtakes nothing.
-		switch mayLookUp, lookupTime := !task.callTime.Before(failed.checkedTime), time.Now(); {
-		case !isOvertaking:
+		task, failed := s.findConflict(s.failedTasksByKey[key], call.tasks, confirmedTasks)
+		if failed == nil {
 			return nil
-		case mayLookUp && s.isCommitted(key, failed.taskIdentity, failed.contentDigest, deadline):
-			s.removeTask(key, failed.taskIdentity)
-		case mayLookUp && s.isCommitted(key, task.taskIdentity, task.contentDigest, deadline):
-			s.removeTask(key, task.taskIdentity)
+		}
+		// A late try or another client may have committed the failed task. A duplicate overtakes nothing.
+		switch mayLookUp, lookupTime := failed.isRepeatable() && !task.callTime.Before(failed.checkedTime), time.Now(); {
+		case mayLookUp && s.isCommitted(key, failed.identity, failed.contentDigest, call.deadline):
+			s.recordSuccess(key, failed.identity)
+		case mayLookUp && s.isCommitted(key, task.taskIdentity, task.contentDigest, call.deadline):
+			s.recordSuccess(key, task.taskIdentity)
 			confirmedTasks[task.taskIdentity] = true
-		case s.keys[key].findTask(failed.taskIdentity) >= 0: // Otherwise the key was resumed meanwhile.
-			if suspended := s.keys[key]; mayLookUp {
-				suspended.failedTasks[suspended.findTask(failed.taskIdentity)].checkedTime = lookupTime
+		case call.rejection == nil:
+			if mayLookUp {
+				failed.checkedTime = lookupTime
 			}
-			subject := fmt.Sprintf("the enqueue of the task key %q to the queue %q", failed.taskKey, failed.queue)
-			return reject(failed.causeQueue, subject+" failed; repeat it or resume the key")
+			s.recordTasks(call, s.createFailure(queue, &failed.failure, refusedQueues))
+			return createRejection(key, failed.describeSuspension())
 		}
 	}
+	if !s.isResumed(call.rejection, refusedQueues) {
+		s.recordTasks(call, call.rejection)
+	}
+	return createRejection(key, "an earlier enqueue failed, and this call preceded the resume")
 }
 
-// findOvertakingTask returns the first of tasks that stands at the position of another, failed one.
-func (s *suspensions) findOvertakingTask(key string, tasks []encodedTask, skipped map[taskIdentity]bool) (encodedTask, failedTask, bool) {
-	for _, failed := range s.keys[key].failedTasks {
+func createRejection(key, reason string) *Error {
+	detail := fmt.Sprintf("the ordering key %q is suspended: %s", key, reason)
+	return &Error{Code: CodeUnavailable, Detail: detail, cause: ErrOrderingKeySuspended}
+}
+
+// findConflict returns the first of tasks that cannot take the position of the next failed task, and that task. A
+// queue whose group is unknown is assumed to share that of every other, which is always safe.
+func (s *suspensions) findConflict(failedTasks []*failedTask, tasks []encodedTask, confirmed map[taskIdentity]bool) (encodedTask, *failedTask) {
+	skipped := map[taskIdentity]bool{}
+	maps.Copy(skipped, confirmed)
+	for _, failed := range failedTasks {
 		index := slices.IndexFunc(tasks, func(task encodedTask) bool { return !skipped[task.taskIdentity] })
 		if index < 0 {
 			break
 		}
 		tasks = tasks[index:]
-		group, failedGroup := s.groupsByQueue[tasks[0].queue], s.groupsByQueue[failed.queue]
-		if group != failedGroup && group != "" && failedGroup != "" {
+		if s.compareQueues(tasks[0].queue, failed.queue) == otherGroup {
 			continue
 		}
-		if failed.taskIdentity != tasks[0].taskIdentity {
-			return tasks[0], failed, true
+		if failed.identity != tasks[0].taskIdentity || !failed.isRepeatable() {
+			return tasks[0], failed
 		}
-		skipped[failed.taskIdentity] = true
+		skipped[failed.identity] = true
 	}
-	return encodedTask{}, failedTask{}, false
+	return encodedTask{}, nil
+}
+
+// createFailure names no cause while a later lookup can still show another group, because a resume would follow it.
+func (s *suspensions) createFailure(queue string, cause *failure, refusedQueues map[string]bool) *failure {
+	if refusedQueues[queue] || refusedQueues[cause.queue] || s.compareQueues(queue, cause.queue) == sameGroup {
+		return &failure{queue: queue, causeQueue: cause.causeQueue}
+	}
+	return &failure{queue: queue, causeQueue: queue}
 }
 
 // getFirstCallTime requires tasks in call order.
 func (s *suspensions) getFirstCallTime(key string, tasks []encodedTask) time.Time {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	suspended := s.keys[key]
 	for _, task := range tasks {
-		if index := suspended.findTask(task.taskIdentity); index >= 0 {
-			return suspended.failedTasks[index].callTime
+		if failed := s.findTask(key, task.taskIdentity); failed != nil {
+			return failed.callTime
 		}
 	}
 	return tasks[0].callTime
 }
 
-func (s *suspensions) recordOutcome(key string, tasks []encodedTask, failure *Error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if failure.isSuspension() {
-		s.storeKey(key, suspendedKey{s.keys[key].failedTasks, append(s.keys[key].queuesToResume, tasks[0].queue)})
-	}
-	if failure != nil {
-		s.addTasks(key, tasks, tasks[0].queue)
-	} else if _, isSuspended := s.keys[key]; isSuspended {
-		for _, task := range tasks {
-			s.removeTask(key, task.taskIdentity)
+func (s *suspensions) recordOutcome(call *enqueueCall, err *Error) {
+	if queue := call.tasks[0].queue; err != nil {
+		for _, failed := range s.recordTasks(call, &failure{queue: queue, causeQueue: queue}) {
+			failed.causeQueue, failed.requiresResume = queue, failed.requiresResume || err.isSuspension()
+		}
+	} else if s.mayBeSuspended(call.orderingKey) {
+		for _, task := range call.tasks {
+			s.recordSuccess(call.orderingKey, task.taskIdentity)
 		}
 	}
 }
 
-func (s *suspensions) resumeKey(queue, key string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	group := s.groupsByQueue[queue]
-	isResumed := func(other string) bool { return other == queue || (group != "" && s.groupsByQueue[other] == group) }
-	s.storeKey(key, suspendedKey{
-		slices.DeleteFunc(s.keys[key].failedTasks, func(t failedTask) bool { return isResumed(t.queue) || t.causeQueue == queue }),
-		slices.DeleteFunc(s.keys[key].queuesToResume, isResumed),
-	})
+func (s *suspensions) recordSuccess(key string, identity taskIdentity) {
+	if failed := s.findTask(key, identity); failed != nil && !failed.requiresResume {
+		s.storeTasks(key, deleteTask(s.failedTasksByKey[key], identity))
+	}
 }
 
-func (s *suspensions) resumeAllKeys() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.keys, s.failedTaskCount, s.areAllKeysSuspended = map[string]suspendedKey{}, 0, false
-}
-
-func (s *suspensions) addTasks(key string, tasks []encodedTask, causeQueue string) {
+// recordTasks returns the records of the tasks of call. Beyond the limit, an earlier one stands for the new tasks.
+func (s *suspensions) recordTasks(call *enqueueCall, f *failure) (records []*failedTask) {
 	s.areAllKeysSuspended = s.areAllKeysSuspended || s.failedTaskCount >= maxFailedTasks
 	if s.areAllKeysSuspended {
-		return
+		return nil
 	}
-	suspended := s.keys[key]
-	for _, task := range tasks {
-		if index := suspended.findTask(task.taskIdentity); index >= 0 {
-			failed := &suspended.failedTasks[index]
-			failed.contentDigest, failed.checkedTime = task.contentDigest, time.Now()
-		} else if len(suspended.failedTasks) < maxFailedTasksPerKey {
-			suspended.failedTasks = append(suspended.failedTasks, failedTask{task.taskIdentity, task.contentDigest, task.callTime, time.Now(), causeQueue})
-		} else if !slices.Contains(suspended.queuesToResume, causeQueue) {
-			suspended.queuesToResume = append(suspended.queuesToResume, causeQueue)
+	key := call.orderingKey
+	mayStandForNewTask := func(failed *failedTask) bool { return failed.queue == f.queue && len(failed.resumes) == 0 }
+	for _, task := range call.tasks {
+		failedTasks, index := s.failedTasksByKey[key], s.createIndex()
+		failed := s.findTask(key, task.taskIdentity)
+		if failed != nil {
+			failed.recordRepeat(f, index, task.callTime)
+		} else if len(failedTasks) >= maxFailedTasksPerKey && slices.ContainsFunc(failedTasks, mayStandForNewTask) {
+			failedTasks[slices.IndexFunc(failedTasks, mayStandForNewTask)].requiresResume = true
+			continue
+		} else {
+			failed = &failedTask{failure: *f, identity: task.taskIdentity, index: index, callTime: task.callTime}
+			failed.resumes = slices.Clone(f.resumes)
+			s.storeTasks(key, append(failedTasks, failed))
 		}
+		failed.contentDigest, failed.checkedTime = task.contentDigest, time.Now()
+		records = append(records, failed)
 	}
-	s.storeKey(key, suspended)
+	return records
 }
 
-func (s *suspensions) removeTask(key string, identity taskIdentity) {
-	suspended := s.keys[key]
-	if index := suspended.findTask(identity); index >= 0 {
-		suspended.failedTasks = slices.Delete(suspended.failedTasks, index, index+1)
-		s.storeKey(key, suspended)
-	}
-}
-
-func (s *suspensions) storeKey(key string, suspended suspendedKey) {
-	s.failedTaskCount += len(suspended.failedTasks) - len(s.keys[key].failedTasks)
-	if s.keys[key] = suspended; len(suspended.failedTasks)+len(suspended.queuesToResume) == 0 {
-		delete(s.keys, key)
-	}
-}
-
-// lookUpGroups can leave a group unknown. That queue is assumed to share the group of every other, which is always safe.
-func (s *suspensions) lookUpGroups(key, queue string, deadline time.Time) {
-	queues := map[string]bool{queue: true}
-	for _, failed := range s.keys[key].failedTasks {
-		queues[failed.queue] = true
-	}
-	if len(s.groupsByQueue) > maxCachedGroups {
-		clear(s.groupsByQueue)
-	}
-	for name := range queues {
-		var response struct{ OrderingGroup string }
-		if len(queues) > 1 && s.groupsByQueue[name] == "" && s.lookUp(formatQueuePath(name)+"?omitPartitions=true", deadline, &response) {
-			s.groupsByQueue[name] = response.OrderingGroup
+// recordRepeat notes the call that has ended in f at each pending resume that preceded that call.
+func (t *failedTask) recordRepeat(f *failure, callIndex int, callTime time.Time) {
+	for index := range t.resumes {
+		if r := &t.resumes[index]; r.repeatIndex == 0 && (len(f.resumes) == 0 || r.index < f.resumes[0].index) {
+			r.repeatIndex, r.repeatTime = callIndex, callTime
 		}
 	}
 }
 
-func (s *suspensions) isCommitted(key string, task taskIdentity, contentDigest *uint64, deadline time.Time) bool {
-	if contentDigest == nil {
-		return false
+func (s *suspensions) findTask(key string, identity taskIdentity) *failedTask {
+	for _, failed := range s.failedTasksByKey[key] {
+		if failed.identity == identity {
+			return failed
+		}
 	}
-	var response struct{ State string }
-	path := formatTaskPath(task.queue, task.taskKey) + formatQuery(key, "contentDigest", *contentDigest)
-	return s.lookUp(path, deadline, &response) && response.State != ""
+	return nil
 }
 
-func (s *suspensions) lookUp(path string, deadline time.Time, response any) bool {
-	s.mutex.Unlock()
-	defer s.mutex.Lock()
-	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
-	defer cancel()
-	return s.transport.callBroker(ctx, deadline, readOnly, request{method: "GET", path: path}, response) == nil
+func deleteTask(failedTasks []*failedTask, identity taskIdentity) []*failedTask {
+	if index := slices.IndexFunc(failedTasks, func(failed *failedTask) bool { return failed.identity == identity }); index >= 0 {
+		return slices.Delete(failedTasks, index, index+1)
+	}
+	return failedTasks
+}
+
+func (s *suspensions) storeTasks(key string, failedTasks []*failedTask) {
+	s.failedTaskCount += len(failedTasks) - len(s.failedTasksByKey[key])
+	if s.failedTasksByKey[key] = failedTasks; len(failedTasks) == 0 {
+		delete(s.failedTasksByKey, key)
+	}
+}
+
+func (s *suspensions) listQueues(call *enqueueCall) map[string]bool {
+	queues := map[string]bool{call.tasks[0].queue: true}
+	addQueues := func(f *failure) {
+		queues[f.queue] = true
+		for _, r := range f.resumes {
+			if r.queue != nil {
+				queues[*r.queue] = true
+			}
+		}
+	}
+	for _, failed := range s.failedTasksByKey[call.orderingKey] {
+		addQueues(&failed.failure)
+	}
+	if call.rejection != nil {
+		addQueues(call.rejection)
+	}
+	return queues
+}
+
+func (s *suspensions) createIndex() int {
+	s.lastIndex++
+	return s.lastIndex
 }

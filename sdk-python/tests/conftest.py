@@ -57,6 +57,8 @@ class StubHandler(BaseHTTPRequestHandler):
     def answer_lookup(self) -> None:
         if "/tasks/" in self.path:
             self.send_json(404, {"code": "TASK_NOT_FOUND", "retryable": False})
+        elif "/foreign" in self.path:
+            self.send_json(403, {"code": "PERMISSION_DENIED", "retryable": False})
         else:
             self.send_json(200, {"orderingGroup": self.path.split("/")[-1].split(".")[0]})
 

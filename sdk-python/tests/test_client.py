@@ -74,6 +74,35 @@ def test_key_with_too_many_failed_tasks_needs_a_resume(client: Client, monkeypat
     client.enqueue_tasks("own", requests)
 
 
+def test_lost_order_suspends_only_its_group(broker: StubBroker, client: Client) -> None:
+    broker.script = [lambda handler: handler.send_json(503, {"code": "UNAVAILABLE", "retryable": False})]
+    request = TaskRequest("charge", "", ordering_key="7")
+    for queue in ("pay.charges", "pay.charges", "pay.refunds"):
+        with pytest.raises(OrderingKeySuspendedError):
+            client.enqueue_task(queue, request)
+    client.enqueue_task("mail.receipts", request)
+    client.resume_ordering_key("pay.fees", "7")
+    client.enqueue_task("pay.charges", request)
+
+
+@pytest.mark.parametrize("resumes_all", [False, True])
+def test_resume_fails_the_calls_behind_the_failed_one(broker: StubBroker, resumes_all: bool) -> None:
+    async def enqueue_tasks() -> None:
+        async with AsyncClient(broker.address) as client:
+            charge, refund = (
+                client.enqueue_task(queue, TaskRequest(task_key, "", ordering_key="7"))
+                for queue, task_key in (("foreign", "charge"), ("pay.refunds", "refund"))
+            )
+            with pytest.raises(FenceqError, match="PERMISSION_DENIED"):
+                await charge
+            client.resume_all_ordering_keys() if resumes_all else client.resume_ordering_key("foreign", "7")
+            await client.enqueue_task("pay.charges", TaskRequest("charge", "", ordering_key="7"))
+            with pytest.raises(OrderingKeySuspendedError):
+                await refund
+
+    asyncio.run(enqueue_tasks())
+
+
 @pytest.mark.parametrize(
     ("handler", "expected_error"),
     [

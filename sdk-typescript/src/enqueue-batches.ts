@@ -18,7 +18,7 @@ export function findUnblockedPositions(positions: TaskPosition[], groups: Orderi
     unblockedByGroup.set(group, unblocked);
     hasUnknownGroup ||= knownGroup === undefined;
     if (hasUnknownGroup && unblockedByGroup.size > 1) break;
-    if (position.isSent || position.isFailed()) blockedGroups.add(group);
+    if (position.isSent || position.isFailed() || position.pendingResumes) blockedGroups.add(group);
     if (!blockedGroups.has(group)) unblocked.push(position);
   }
   return [...unblockedByGroup.values()].filter((unblocked) => unblocked.length > 0);

@@ -193,7 +193,11 @@ export class KeySequencer {
 
   /** Looks up the unknown groups if a call waits and several queues are involved. */
   private startGroupLookups({ orderingKey }: KeyOrder, positions: TaskPosition[]): void {
-    const queues = new Set(positions.map((position) => position.queue));
+    const queues = new Set<string>();
+    for (const { queue, pendingResumes } of positions) {
+      queues.add(queue);
+      pendingResumes?.forEach((resume) => queues.add(resume.queue));
+    }
     if (queues.size === 1 || positions.every((position) => position.isSent || position.isFailed())) return;
     for (const queue of queues) this.groups.startLookup(queue, orderingKey);
   }

@@ -1,8 +1,8 @@
-import type { OrderingGroups } from "./ordering-groups.js";
+import type { OrderingGroups, Relation } from "./ordering-groups.js";
 import type { PositionTable } from "./position-table.js";
 import { createProblem, type TaskStatus } from "./protocol.js";
 import type { RetryingCaller } from "./retrying-caller.js";
-import type { KeyOrder, PendingEnqueue, TaskPosition } from "./task-position.js";
+import type { KeyOrder, PendingEnqueue, PendingResume, TaskPosition } from "./task-position.js";
 import { digestContent } from "./task-request.js";
 import { getTimeMillis } from "./time.js";
 
@@ -29,14 +29,32 @@ export class KeySuspensions {
   resumeKey(queue: string, orderingKey: string): void {
     const order = this.table.ordersByKey.get(orderingKey);
     if (!order) return;
-    this.removeFailedPositions(
-      order,
-      (position) => queue === position.causeQueue || this.groups.compareQueues(queue, position.queue) === "SAME_GROUP",
-    );
+    this.failStoppedCalls(order, true);
+    let followsResumedPosition = false;
+    for (const position of order.listPositions()) {
+      if (!position.isFailed()) continue;
+      const resume: PendingResume = { queue, followsResumedPosition };
+      const relation = queue === position.causeQueue ? "SAME_GROUP" : this.compareQueues(resume, position);
+      if (relation === "SAME_GROUP") {
+        this.table.removeFailedPosition(position);
+        followsResumedPosition = true;
+      } else if (relation === "UNKNOWN") {
+        (position.pendingResumes ??= []).push(resume);
+        this.groups.startLookup(queue, orderingKey);
+        this.groups.startLookup(position.queue, orderingKey);
+      }
+    }
+    this.onKeyChanged(orderingKey);
   }
 
   resumeAllKeys(): void {
-    for (const order of [...this.table.ordersByKey.values()]) this.removeFailedPositions(order, () => true);
+    for (const order of [...this.table.ordersByKey.values()]) {
+      this.failStoppedCalls(order, true);
+      for (const position of order.listPositions()) {
+        if (position.isFailed()) this.table.removeFailedPosition(position);
+      }
+      this.onKeyChanged(order.orderingKey);
+    }
     this.table.areAllKeysSuspended = false;
   }
 
@@ -58,12 +76,15 @@ export class KeySuspensions {
    * resume waits neither for lookups nor for pipelined tries, whose retry would no longer find the failed position.
    */
   failStoppedCalls(order: KeyOrder, isResuming = false): void {
+    this.decidePendingResumes(order);
     const nowMillis = getTimeMillis();
     const firstFailuresByQueue = new Map<string, TaskPosition>();
     let rejectedCount = 0;
     for (const position of order.listPositions()) {
       const firstFailure = firstFailuresByQueue.get(position.queue);
-      if (position.requiresResume && !firstFailure) firstFailuresByQueue.set(position.queue, position);
+      // A pending resume can still move the position behind a later, failed one.
+      if ((position.requiresResume || position.pendingResumes) && !firstFailure)
+        firstFailuresByQueue.set(position.queue, position);
       for (const call of [...position.calls]) {
         if (isResuming && call.state === "PIPELINED" && firstFailuresByQueue.size > 0) position.returnCall(call, true);
         if (call.state === "WAITING") this.failIfStopped(call, firstFailuresByQueue.values(), isResuming, nowMillis);
@@ -71,7 +92,8 @@ export class KeySuspensions {
       if (!position.isFailed()) continue;
       if (!firstFailure) firstFailuresByQueue.set(position.queue, position);
       if (position.hasOwnFailure || position.mayBeApplied) continue;
-      if (++rejectedCount > MAX_REJECTED_PER_KEY && firstFailure) {
+      // The first failure of the queue stands for the dropped positions, so it must stay.
+      if (++rejectedCount > MAX_REJECTED_PER_KEY && firstFailure && !firstFailure.pendingResumes) {
         firstFailure.requiresResume = true;
         this.table.removeFailedPosition(position);
       }
@@ -92,12 +114,22 @@ export class KeySuspensions {
     this.onKeyChanged(firstPosition.order.orderingKey);
   }
 
-  private removeFailedPositions(order: KeyOrder, isResumed: (position: TaskPosition) => boolean): void {
-    this.failStoppedCalls(order, true);
+  /** Applies or drops each pending resume whose groups are no longer unknown. */
+  private decidePendingResumes(order: KeyOrder): void {
     for (const position of order.listPositions()) {
-      if (position.isFailed() && isResumed(position)) this.table.removeFailedPosition(position);
+      if (!position.pendingResumes) continue;
+      const undecided = [];
+      for (const resume of position.pendingResumes) {
+        const relation = this.compareQueues(resume, position);
+        if (relation === "UNKNOWN") undecided.push(resume);
+        if (relation === "SAME_GROUP" && !position.isRemoved) this.table.applyResume(position, resume);
+      }
+      position.pendingResumes = undecided.length > 0 ? undecided : undefined;
     }
-    this.onKeyChanged(order.orderingKey);
+  }
+
+  private compareQueues({ queue, followsResumedPosition }: PendingResume, position: TaskPosition): Relation {
+    return this.groups.compareQueues(queue, position.queue, followsResumedPosition ? "SAME_GROUP" : "OTHER_GROUP");
   }
 
   private failIfStopped(
@@ -110,7 +142,7 @@ export class KeySuspensions {
     let mayBeSuspended = false;
     for (const failure of earlierFailures) {
       const relation = this.groups.compareQueues(call.task.queue, failure.queue);
-      if (relation === "SAME_GROUP") {
+      if (relation === "SAME_GROUP" && !failure.pendingResumes) {
         if (isResuming || isPastDeadline || !this.awaitLookups(call, failure)) this.table.rejectCall(call, failure);
         return;
       }
@@ -146,9 +178,9 @@ export class KeySuspensions {
     });
   }
 
-  /** Looks the task of `call` up once, and returns whether that is pending. */
+  /** Looks the task of `call` up once, and returns whether that is pending. A lookup cannot check a predecessor. */
   private awaitOwnLookup(call: PendingEnqueue): boolean {
-    if (call.lookup === "NOT_STARTED") {
+    if (call.lookup === "NOT_STARTED" && !call.task.after) {
       call.lookup = "PENDING";
       const { position } = call;
       this.sendLookup(position, digestContent(call.task), call.deadlineMillis, (task) => {

@@ -7,6 +7,8 @@ const MAX_CACHED_QUEUES = 200_000;
 const LOOKUP_TIMEOUT_MILLIS = 5_000;
 const LOOKUP_RETRY_MILLIS = 1_000;
 
+export type Relation = "SAME_GROUP" | "OTHER_GROUP" | "UNKNOWN";
+
 /** Caches the ordering group of each queue, and looks it up on request. */
 export class OrderingGroups {
   private readonly groupsByQueue = new Map<string, string>();
@@ -23,14 +25,14 @@ export class OrderingGroups {
     return this.groupsByQueue.get(queue);
   }
 
-  /** A queue whose lookup was refused is assumed to share the group of every other. */
-  compareQueues(queue: string, otherQueue: string): "SAME_GROUP" | "OTHER_GROUP" | "UNKNOWN" {
+  /** By default, a queue whose lookup was refused is assumed to share the group of every other. */
+  compareQueues(queue: string, otherQueue: string, relationIfRefused: Relation = "SAME_GROUP"): Relation {
     if (queue === otherQueue || otherQueue === INVALID_QUEUE) return "SAME_GROUP";
     const group = this.findGroup(queue);
     const otherGroup = this.findGroup(otherQueue);
     if (group !== undefined && otherGroup !== undefined) return group === otherGroup ? "SAME_GROUP" : "OTHER_GROUP";
     const wasRefused = this.recentlyRefusedQueues.has(queue) || this.recentlyRefusedQueues.has(otherQueue);
-    return wasRefused ? "SAME_GROUP" : "UNKNOWN";
+    return wasRefused ? relationIfRefused : "UNKNOWN";
   }
 
   recordQueue({ queue, orderingGroup }: Queue): void {

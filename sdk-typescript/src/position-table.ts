@@ -1,8 +1,9 @@
 import assert from "node:assert";
 import { createCallError, OrderingKeySuspendedError, type FenceqError } from "./errors.js";
 import type { EnqueueTaskResponse, Problem } from "./protocol.js";
-import { KeyOrder, TaskPosition, type PendingEnqueue } from "./task-position.js";
+import { KeyOrder, TaskPosition, type PendingEnqueue, type PendingResume } from "./task-position.js";
 import { digestContent } from "./task-request.js";
+import { getTimeMillis } from "./time.js";
 
 /** Beyond this many failed positions, all keys are suspended, because dropping one could reorder its key. */
 const MAX_FAILED_POSITIONS = 500_000;
@@ -52,18 +53,21 @@ export class PositionTable {
     } else if (!call.hasSamePayload(position.calls[0])) {
       position.mustBeSentAlone = true;
     }
+    position.pendingResumes?.forEach((resume) => {
+      resume.repeat ??= { callIndex: call.callIndex, callMillis: getTimeMillis() };
+    });
     // The application's own predecessor can delay the task, and would then delay the earlier ones of a batch.
     position.mustBeSentAlone ||= after !== undefined;
     position.calls.push(call);
     call.position = position;
   }
 
-  /** Confirms `call`, and as duplicates the calls of its task that wait with the same payload. */
+  /** Confirms `call`, and as duplicates the calls of its task that wait with the same payload and predecessor. */
   confirmCall(call: PendingEnqueue, response: EnqueueTaskResponse): void {
     const { position } = call;
     finishCall(call);
     call.succeed(response);
-    for (const duplicate of position.calls.filter((other) => other.state === "WAITING" && other.hasSamePayload(call))) {
+    for (const duplicate of position.calls.filter((other) => other.state === "WAITING" && other.isConfirmedBy(call))) {
       duplicate.leaveAtomicBatch();
       finishCall(duplicate);
       duplicate.succeed({ ...response, duplicate: true });
@@ -73,11 +77,21 @@ export class PositionTable {
       if (position.hasFailedCall) this.addResolvedTask(position, digestContent(call.task));
       return;
     }
-    // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.
-    position.order.removePosition(position);
-    position.firstCallIndex = position.calls[0].callIndex;
+    // The remaining calls have another payload or predecessor. Their refusal suspends only later calls.
+    movePosition(position, position.calls[0].callIndex);
     position.isSent = position.mayBeApplied = false;
-    position.order.insertPosition(position);
+  }
+
+  /** Gives up the calls of `position` that preceded the resume. */
+  applyResume(position: TaskPosition, { repeat }: PendingResume): void {
+    if (!repeat) {
+      this.removeFailedPosition(position);
+    } else if (repeat.callIndex > position.firstCallIndex) {
+      movePosition(position, repeat.callIndex);
+      position.firstCallMillis = repeat.callMillis;
+      position.historyId = undefined;
+      position.requiresResume = false;
+    }
   }
 
   failCall(call: PendingEnqueue, problem: Problem): void {
@@ -137,6 +151,12 @@ export class PositionTable {
     const [oldestIdentity] = this.digestsByResolvedTask.keys();
     this.digestsByResolvedTask.delete(oldestIdentity);
   }
+}
+
+function movePosition(position: TaskPosition, firstCallIndex: number): void {
+  position.order.removePosition(position);
+  position.firstCallIndex = firstCallIndex;
+  position.order.insertPosition(position);
 }
 
 function finishCall(call: PendingEnqueue): void {

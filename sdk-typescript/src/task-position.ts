@@ -1,5 +1,6 @@
 // The calls, positions and orders of KeySequencer, which refer to each other.
 import assert from "node:assert";
+import { isDeepStrictEqual } from "node:util";
 import type { ReportedHistory } from "./broker-stream.js";
 import type { FenceqError } from "./errors.js";
 import type { CallOrder, EnqueueTaskRequest, EnqueueTaskResponse, Problem } from "./protocol.js";
@@ -49,10 +50,27 @@ export class PendingEnqueue {
     return payload !== undefined && otherPayload !== undefined && Buffer.compare(payload, otherPayload) === 0;
   }
 
+  /** Returns whether the success of `other`, a call for the same task, proves what this call's would. */
+  isConfirmedBy(other: PendingEnqueue): boolean {
+    return this.hasSamePayload(other) && (!this.task.after || isDeepStrictEqual(this.task.after, other.task.after));
+  }
+
   /** A duplicate commits nothing, so the other tasks stay atomic without it. */
   leaveAtomicBatch(): void {
     this.atomicBatch?.splice(this.atomicBatch.indexOf(this), 1);
   }
+}
+
+/**
+ * A resume that has found a position failed, while the group of its queue or of the position's was unknown. The position
+ * blocks its successors until a lookup shows whether the resume applies. See journal/resume-scope.md.
+ */
+export interface PendingResume {
+  readonly queue: string;
+  /** Whether a position to which the resume applies has preceded this one. That decides if a lookup is refused. */
+  readonly followsResumedPosition: boolean;
+  /** The task's first call after the resume. If the resume applies, that call fixes the position. */
+  repeat?: { callIndex: number; callMillis: number };
 }
 
 /** A task's position in the order of its key, shared by all calls for that task. See PositionTable. */
@@ -65,7 +83,7 @@ export class TaskPosition {
   next?: TaskPosition;
   /** The `callIndex` by which the positions of a key are sorted. */
   firstCallIndex: number;
-  readonly firstCallMillis = getTimeMillis();
+  firstCallMillis = getTimeMillis();
   /** The history ID that a stream had at `firstCallMillis`, if the task has been sent on such a stream. */
   historyId?: string;
   isSent = false;
@@ -87,6 +105,8 @@ export class TaskPosition {
   checkedCallIndex = 0;
   /** The order of the key is no longer known, so committing this task must not end the suspension. */
   requiresResume = false;
+  /** Absent if there are none. */
+  pendingResumes?: PendingResume[];
 
   /** `identity` is equal for all calls with one queue, ordering key and task key. */
   constructor(

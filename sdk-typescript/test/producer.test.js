@@ -103,6 +103,19 @@ test("headers can be a Map, as in a received task", async (context) => {
   assert.deepEqual(request.enqueueTask.headers, headers);
 });
 
+test("a duplicate call that names another predecessor is sent", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context);
+  const first = producer.enqueueTask("q", createTask("refund"));
+  const duplicate = producer.enqueueTask("q", createTask("refund", { after: { taskKey: "charge" } }));
+  respond(await takeRequest(), { enqueueTask: {} });
+  await first;
+  assert.equal(await Promise.race([duplicate, waitForIteration("pending")]), "pending");
+  const request = await takeRequest();
+  respond(request, { enqueueTask: {} });
+  await duplicate;
+  assert.equal(request.enqueueTask.after.taskKey, "charge");
+});
+
 test("the repeat of a task that a lookup has found is confirmed, although a later task has failed", async (context) => {
   const { producer, takeRequest, respond } = createScriptedProducer(context);
   const refusal = { problem: createProblem("PERMISSION_DENIED", "") };

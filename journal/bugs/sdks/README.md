@@ -23,10 +23,15 @@ The Java and TypeScript SDKs, and the HTTP and gRPC servers. The [journal](../..
 - [`getTaskPayload` broke the TypeScript client's connection after a restore](typescript-payload-task-id.md)
 - [Headers in a Map were dropped](typescript-map-headers.md)
 - [Health and reflection calls had no timeout](health-call-timeouts.md)
+- [In Java and TypeScript, a resume left the refund in first position](resume-left-successor-first.md)
+- [In Python and Go, a resume let a refund overtake its charge](resume-let-waiting-call-overtake.md)
+- [Java and TypeScript confirmed a call without checking its predecessor](duplicate-skipped-predecessor.md)
+- [Java ended a suspension without a resume](suspension-ended-without-resume.md)
 - [Python and Go enqueues failed behind a load balancer](silent-connection-behind-load-balancer.md)
 - [Python and Go mishandled requests that wait](python-and-go-waits.md)
 - [Python and Go refused a token file with a byte order mark](token-file-byte-order-mark.md)
 - [Python and Go reported a missing predecessor as final](retryable-from-broker.md)
+- [Python and Go suspended a key in every group](key-suspended-in-every-group.md)
 - [Python and Go workers discarded hand-outs on a congested link](poll-aborted-on-congested-link.md)
 - [Python logged a handler's exception after the shutdown timeout](python-logged-handler-error.md)
 - [Python repeated a PUT or DELETE after a lost response](python-hidden-repeat.md)

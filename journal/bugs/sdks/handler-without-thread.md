@@ -2,7 +2,7 @@
 
 Found by an independent tester (a model).
 
-**Symptom.** Once the main thread had returned, a Python worker dead-lettered 20 of 20 tasks without a handler call. A client with a host name then failed every request. Reading showed that Python and Java also failed a task if no thread could be started, and that Python could still run its handler later, without a lease.
+**Symptom.** Once the main thread had returned, a Python worker dead-lettered 20 of 20 tasks without a handler call. A client with a host name then failed every request. If no thread could be started, Python reported the task as failed, and ran its handler later, without a lease and after its successors. By reading, Java failed such a task too.
 
 **Cause.** Handlers ran on a `ThreadPoolExecutor`, which refuses calls from the end of the main thread on, and the worker took any exception around the handler for the handler's. aiohttp resolves names on another such executor.
 

@@ -43,11 +43,11 @@ class AsyncClient:
         return self._get_producer().enqueue_tasks([encode_task(queue, task) for task in tasks])
 
     def resume_ordering_key(self, queue: str, ordering_key: str) -> None:
-        """Ends a suspension, and accepts that the failed tasks are missing or commit later."""
-        self._producer.suspensions.resume_key(queue, ordering_key)
+        """Ends a suspension. The calls that wait behind it fail, and failed tasks stay missing or commit later."""
+        self._producer.resume_key(queue, ordering_key)
 
     def resume_all_ordering_keys(self) -> None:
-        self._producer.suspensions.resume_all_keys()
+        self._producer.resume_all_keys()
 
     async def create_queue(
         self, queue: str, ordering_group: str, settings: Mapping[str, Any] | None = None

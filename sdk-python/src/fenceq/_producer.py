@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import math
 from collections import deque
 from collections.abc import Coroutine, Sequence
@@ -10,11 +11,11 @@ from time import monotonic
 from typing import Any
 
 from ._batcher import MAX_BATCH_BYTES, MAX_BATCH_TASKS, Batcher
-from ._errors import FenceqError, OrderingKeySuspendedError
+from ._errors import FenceqError
 from ._options import ClientOptions
 from ._request import EncodedTask, EnqueueResult
 from ._retry import retry_until
-from ._suspensions import Suspensions
+from ._suspensions import OrderedCall, Suspensions
 from ._transport import Transport
 
 Outcome = list[EnqueueResult] | FenceqError
@@ -22,13 +23,11 @@ Outcome = list[EnqueueResult] | FenceqError
 _TASK_OVERHEAD_BYTES = 512
 
 
-@dataclass(slots=True)
-class _Call:
+@dataclass(slots=True, kw_only=True)
+class _Call(OrderedCall):
     """Tasks of one queue and ordering key that are committed together or not at all."""
 
-    tasks: Sequence[EncodedTask]
     byte_count: int
-    deadline: float
     refusal: FenceqError | None
     outcome: asyncio.Future[Outcome]
     may_be_applied: bool = False
@@ -37,7 +36,7 @@ class _Call:
 
 class Producer:
     def __init__(self, transport: Transport, options: ClientOptions) -> None:
-        self.suspensions = Suspensions(transport)
+        self._suspensions = Suspensions(transport)
         self._options = options
         self._batcher = Batcher(transport)
         self._calls_by_key: dict[str, deque[_Call]] = {}
@@ -72,6 +71,12 @@ class Producer:
         self._add_call([task]).add_done_callback(set_result)
         return result
 
+    def resume_key(self, queue: str, key: str) -> None:
+        self._suspensions.resume_key(queue, key, self._calls_by_key.get(key, ()))
+
+    def resume_all_keys(self) -> None:
+        self._suspensions.resume_all_keys(self._calls_by_key)
+
     async def close(self) -> None:
         while self._senders:
             await asyncio.wait(self._senders)
@@ -87,7 +92,8 @@ class Producer:
             tasks, byte_count = [replace(task, json=b"") for task in tasks], 0
         self._pending_bytes += byte_count
         deadline = monotonic() + self._options.call_timeout.total_seconds()
-        call = _Call(tasks, byte_count, deadline, refusal, asyncio.get_running_loop().create_future())
+        outcome: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
+        call = _Call(tasks=tasks, byte_count=byte_count, deadline=deadline, refusal=refusal, outcome=outcome)
         key = tasks[0].ordering_key
         if key in self._calls_by_key:
             self._calls_by_key[key].append(call)
@@ -104,46 +110,46 @@ class Producer:
         sender.add_done_callback(self._senders.remove)
 
     async def _send_calls(self, key: str | None, calls: deque[_Call]) -> None:
+        """A call stays in `calls` until it has its result, so that a resume finds it."""
         while calls:
-            first = calls.popleft()
-            if first.refusal:
-                self._fail_call(first, first.refusal)
-            elif key is None or not self.suspensions.may_be_suspended(key):
-                await self._send_together(_take_followers(first, calls), calls)
-            elif rejection := await self.suspensions.check_call(key, first.tasks, first.deadline):
-                self._finish_call(first, rejection)
+            first = calls[0]
+            if first.refusal and not first.rejection:
+                self._fail_call(calls.popleft(), first.refusal)
+            elif key is None or not (first.rejection or self._suspensions.may_be_suspended(key)):
+                await self._send_together(_select_batch(calls), calls)
+            elif rejection := await self._suspensions.check_call(key, first):
+                self._finish_call(calls.popleft(), first.refusal or rejection)
             else:
                 await self._send_together([first], calls)
         if key is not None:
             del self._calls_by_key[key]
 
-    async def _send_together(self, batch: list[_Call], waiting_calls: deque[_Call]) -> None:
-        """Returns to `waiting_calls` those of `batch` for which a failure need not be final."""
+    async def _send_together(self, batch: list[_Call], calls: deque[_Call]) -> None:
+        """`batch` begins `calls`, where those stay for which a failure need not be final."""
+        for call in batch:
+            call.is_sent = True
         tasks = [task for call in batch for task in call.tasks]
         key = tasks[0].ordering_key
-        first_call_time = math.inf if key is None else self.suspensions.get_first_call_time(key, tasks)
+        first_call_time = math.inf if key is None else self._suspensions.get_first_call_time(key, tasks)
         make_try = functools.partial(self._batcher.send_tasks, [task.json for task in tasks], first_call_time)
         try:
             results = iter(await retry_until(batch[0].deadline, make_try))
         except FenceqError as error:
             for call in batch:
                 call.may_be_applied |= error.is_outcome_unknown
-                call.must_be_sent_alone = True
+                call.is_sent, call.must_be_sent_alone = False, True
             # Before the deadline, any one call can have caused the failure, so each gets its own answer.
             if len(batch) == 1 or monotonic() >= batch[0].deadline:
-                self._fail_call(batch.pop(0), error)
-            waiting_calls.extendleft(reversed(batch))
+                self._fail_call(calls.popleft(), error)
             return
         for call in batch:
             if key is not None:
-                self.suspensions.record_success(key, call.tasks)
-            self._finish_call(call, [next(results) for _ in call.tasks])
+                self._suspensions.record_success(key, call.tasks)
+            self._finish_call(calls.popleft(), [next(results) for _ in call.tasks])
 
     def _fail_call(self, call: _Call, error: FenceqError) -> None:
         if (key := call.tasks[0].ordering_key) is not None:
-            self.suspensions.record_failure(key, call.tasks, call.tasks[0].queue)
-            if isinstance(error, OrderingKeySuspendedError):
-                self.suspensions.require_resume(key, call.tasks[0].queue)
+            self._suspensions.record_failure(key, call, error)
         self._finish_call(call, error)
 
     def _finish_call(self, call: _Call, outcome: Outcome) -> None:
@@ -154,16 +160,16 @@ class Producer:
             call.outcome.set_result(outcome)
 
 
-def _take_followers(first: _Call, calls: deque[_Call]) -> list[_Call]:
-    """Returns `first`, and the calls of its queue behind it that fit into the same atomic request."""
+def _select_batch(calls: deque[_Call]) -> list[_Call]:
+    """Returns the first call, and those of its queue behind it that fit into the same atomic request."""
+    first = calls[0]
     batch = [first]
     task_count, byte_count = len(first.tasks), first.byte_count
-    while calls and not first.must_be_sent_alone:
-        call = calls[0]
+    for call in () if first.must_be_sent_alone else itertools.islice(calls, 1, None):
         task_count += len(call.tasks)
         byte_count += call.byte_count
         is_full = task_count > MAX_BATCH_TASKS or byte_count > MAX_BATCH_BYTES
-        if is_full or call.refusal or call.tasks[0].queue != first.tasks[0].queue:
+        if is_full or call.refusal or call.rejection or call.queue != first.queue:
             break
-        batch.append(calls.popleft())
+        batch.append(call)
     return batch

@@ -953,6 +953,99 @@ class ProducerTest {
         assertInstanceOf(OrderingKeySuspendedException.class, getFailure(results.get(1)));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"pay.refunds", "mail.receipts"})
+    void appliesResumeToAnotherQueueOnlyIfItsGroupTurnsOutTheSame(String queue) {
+        List<CompletableFuture<?>> failedCalls =
+                List.of(enqueue("pay.charges", "charge", "k"), enqueue(queue, "b", "k"));
+        environment.advance(60_000);
+        failedCalls.forEach(this::getFailure);
+        getStream().takeRequests();
+
+        producer.resumeOrderingKey("pay.charges", "k");
+        enqueue("pay.charges", "corrected", "k");
+        var successor = enqueue(queue, "successor", "k");
+        enqueue(queue, "b", "k");
+
+        List<String> taskKeys = acceptEnqueues();
+        if (queue.startsWith("pay.")) {
+            assertEquals(List.of("corrected", "successor", "b"), taskKeys);
+        } else {
+            assertTrue(taskKeys.remove("corrected"));
+            assertEquals(List.of("b", "successor"), taskKeys);
+        }
+        assertNotNull(successor.getNow(null));
+    }
+
+    @Test
+    void resumeOfMissingQueueGivesUpTheCallsBehindItsTask() {
+        enqueue("pay.misspelled", "charge", "k");
+        Request charge = getStream().takeRequest();
+        var refund = enqueue("pay.refunds", "refund", "k");
+        getStream().refuse(charge, ErrorCode.QUEUE_NOT_FOUND);
+
+        producer.resumeOrderingKey("pay.misspelled", "k");
+        enqueue("pay.charges", "charge", "k");
+
+        getFailure(refund);
+        assertEquals(List.of("charge"), acceptEnqueues());
+    }
+
+    @Test
+    void keepsSuspensionIfTheLimitOfRejectedCallsIsCrossedInASecondQueue() {
+        enqueue("pay.charges", "first", "k");
+        getStream().refuse(getStream().takeRequest(), ErrorCode.PERMISSION_DENIED);
+        for (int index = 0; index < MAX_REJECTED_PER_KEY; index++) enqueue("pay.charges", "charge-" + index, "k");
+        enqueue("pay.refunds", "refund-1", "k");
+        enqueue("pay.refunds", "refund-2", "k");
+        assertEquals(List.of(), acceptEnqueues());
+        enqueue("pay.charges", "charge-1", "k");
+        assertEquals(List.of(), acceptEnqueues());
+
+        enqueue("pay.charges", "first", "k");
+        for (int index = 0; index < MAX_REJECTED_PER_KEY; index++) enqueue("pay.charges", "charge-" + index, "k");
+        acceptEnqueues();
+        var successor = enqueue("pay.charges", "close-account", "k");
+
+        assertEquals(List.of(), acceptEnqueues());
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(successor));
+    }
+
+    @Test
+    void sendsDuplicateCallThatNamesAnotherPredecessor() {
+        enqueue("q", "refund", "k");
+        var duplicate = new CompletableFuture<EnqueueTaskResponse>();
+        producer.enqueueTask(
+                TaskRequest.of("refund", "")
+                        .withOrderingKey("k")
+                        .withPredecessor("q", "charge")
+                        .toProto("q"),
+                duplicate);
+
+        getStream().accept(getStream().takeRequest());
+
+        assertFalse(duplicate.isDone());
+        assertEquals(
+                "charge", getStream().takeRequest().getEnqueueTask().getAfter().getTaskKey());
+    }
+
+    /** Answers all requests for a second, and returns the enqueued task keys. No lookup finds a task or a misspelled queue. */
+    @CanIgnoreReturnValue
+    private List<String> acceptEnqueues() {
+        List<String> taskKeys = new ArrayList<>();
+        for (int step = 0; step < 100; step++) {
+            environment.advance(10);
+            for (Request request : getStream().takeRequests()) {
+                taskKeys.addAll(listTaskKeys(request));
+                if (request.hasGetTask()) getStream().refuse(request, ErrorCode.TASK_NOT_FOUND);
+                else if (request.getGetQueue().getQueue().endsWith("misspelled"))
+                    getStream().refuse(request, ErrorCode.QUEUE_NOT_FOUND);
+                else getStream().accept(request);
+            }
+        }
+        return taskKeys;
+    }
+
     @Test
     void retriesPollWithItsRequestId() {
         Request.Builder poll = Request.newBuilder();

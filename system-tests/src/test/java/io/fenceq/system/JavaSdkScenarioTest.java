@@ -40,7 +40,7 @@ class JavaSdkScenarioTest extends SdkScenarios {
         }
     }
 
-    private static final class JavaDriver extends SdkDriver {
+    static final class JavaDriver extends SdkDriver {
         private final Map<String, CompletableFuture<Void>> handlersByTaskKey = new ConcurrentHashMap<>();
         private FenceqClient client;
         private Worker worker;
@@ -69,6 +69,9 @@ class JavaSdkScenarioTest extends SdkScenarios {
                             .valueStream()
                             .map(JavaDriver::createTask)
                             .toList();
+                    if (command.has("isAsync"))
+                        return CompletableFuture.allOf(
+                                client.enqueueTasksAsync(queue, tasks).toArray(CompletableFuture[]::new));
                     return CompletableFuture.supplyAsync(() -> client.enqueueTasks(queue, tasks));
                 }
                 case "resumeOrderingKey" ->
@@ -99,9 +102,14 @@ class JavaSdkScenarioTest extends SdkScenarios {
                         .withDirectRouting(command.get("directRouting").asBoolean())
                         .withCallTimeout(Duration.ofMillis(
                                 command.get("callTimeoutMillis").asLong()))
-                        .withSecurity(ClientSecurity.NONE
-                                .withTls(Path.of(command.get("tlsCaFile").asText()))
-                                .withTokenFile(Path.of(command.get("tokenFile").asText()))));
+                        .withSecurity(
+                                !command.has("tlsCaFile")
+                                        ? ClientSecurity.NONE
+                                        : ClientSecurity.NONE
+                                                .withTls(Path.of(
+                                                        command.get("tlsCaFile").asText()))
+                                                .withTokenFile(Path.of(
+                                                        command.get("tokenFile").asText()))));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

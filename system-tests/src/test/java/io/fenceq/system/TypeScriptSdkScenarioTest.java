@@ -15,6 +15,10 @@ class TypeScriptSdkScenarioTest extends SdkScenarios {
 
     @Override
     SdkDriver startDriver() throws IOException {
+        return startNodeDriver();
+    }
+
+    static SdkDriver startNodeDriver() throws IOException {
         return new ProcessDriver(new ProcessBuilder("node", "../sdk-typescript/test/scenario-driver.js")
                 .redirectError(ProcessBuilder.Redirect.INHERIT));
     }

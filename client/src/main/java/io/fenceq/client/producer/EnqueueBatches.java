@@ -30,7 +30,7 @@ final class EnqueueBatches {
             hasUnknownGroup |= knownGroup == null;
             seenGroups.add(group);
             if (hasUnknownGroup && seenGroups.size() > 1) break;
-            if (position.isSent || position.isFailed()) blockedGroups.add(group);
+            if (position.isSent || position.isFailed() || position.hasPendingResume()) blockedGroups.add(group);
             if (blockedGroups.contains(group)) continue;
             unblockedByGroup.computeIfAbsent(group, unused -> new ArrayList<>()).add(position);
         }

@@ -102,7 +102,7 @@ final class KeyOrder {
         /** The {@link PendingEnqueue#callIndex} by which the positions of a key are sorted. */
         long firstCallIndex;
 
-        final long firstCallMillis;
+        long firstCallMillis;
 
         /** The history ID that a stream had at {@link #firstCallMillis}, if the task has been sent on such a stream. */
         @Nullable
@@ -137,6 +137,9 @@ final class KeyOrder {
         /** The order of the key is no longer known, so committing this task must not end the suspension. */
         boolean requiresResume;
 
+        /** Immutable, so that a position without any allocates no list. */
+        List<PendingResume> pendingResumes = List.of();
+
         TaskPosition(TaskIdentity identity, KeyOrder order, long firstCallIndex, long firstCallMillis) {
             this.identity = identity;
             this.order = order;
@@ -148,6 +151,10 @@ final class KeyOrder {
         /** Returns whether every call has failed, so that the position suspends the later ones. */
         boolean isFailed() {
             return calls.isEmpty() && !isRemoved;
+        }
+
+        boolean hasPendingResume() {
+            return !pendingResumes.isEmpty();
         }
 
         /** Returns whether the position has outlasted the call that fixed it. */
@@ -238,6 +245,11 @@ final class KeyOrder {
 
         boolean hasSamePayload(PendingEnqueue other) {
             return task.getPayload().equals(other.task.getPayload());
+        }
+
+        /** Returns whether the success of {@code other}, a call for the same task, proves what this call's would. */
+        boolean isConfirmedBy(PendingEnqueue other) {
+            return hasSamePayload(other) && (!task.hasAfter() || task.getAfter().equals(other.task.getAfter()));
         }
 
         /** A duplicate commits nothing, so the other tasks stay atomic without it. */

@@ -214,6 +214,7 @@ final class KeySequencer {
         boolean hasWaitingCall = false;
         for (TaskPosition position : positions) {
             queues.add(position.getQueue());
+            for (PendingResume resume : position.pendingResumes) queues.add(resume.queue);
             hasWaitingCall |= !position.isSent && !position.isFailed();
         }
         if (!hasWaitingCall || queues.size() == 1) return;

@@ -3,6 +3,7 @@ package io.fenceq.client.producer;
 import io.fenceq.client.connection.ClientEnvironment;
 import io.fenceq.client.producer.KeyOrder.PendingEnqueue;
 import io.fenceq.client.producer.KeyOrder.TaskPosition;
+import io.fenceq.client.producer.OrderingGroups.Relation;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -10,12 +11,13 @@ import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskStatus;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Rejects the calls behind a failed position. It first looks the failed task up, because a late try or another client may have
@@ -52,14 +54,34 @@ final class KeySuspensions {
     void resumeKey(String queue, String orderingKey) {
         KeyOrder order = table.findOrder(orderingKey);
         if (order == null) return;
-        removeFailedPositions(
-                order,
-                position -> queue.equals(position.causeQueue)
-                        || groups.compareQueues(queue, position.getQueue()) == OrderingGroups.Relation.SAME_GROUP);
+        failStoppedCalls(order, /* isResuming= */ true);
+        boolean followsResumedPosition = false;
+        for (TaskPosition position : order.listPositions()) {
+            if (!position.isFailed()) continue;
+            var resume = new PendingResume(queue, followsResumedPosition);
+            Relation relation =
+                    queue.equals(position.causeQueue) ? Relation.SAME_GROUP : compareQueues(resume, position);
+            if (relation == Relation.SAME_GROUP) {
+                table.removeFailedPosition(position);
+                followsResumedPosition = true;
+            } else if (relation == Relation.UNKNOWN) {
+                position.pendingResumes = Stream.concat(position.pendingResumes.stream(), Stream.of(resume))
+                        .toList();
+                groups.startLookup(queue, orderingKey);
+                groups.startLookup(position.getQueue(), orderingKey);
+            }
+        }
+        onKeyChanged.accept(orderingKey);
     }
 
     void resumeAllKeys() {
-        for (KeyOrder order : List.copyOf(table.getOrders())) removeFailedPositions(order, position -> true);
+        for (KeyOrder order : List.copyOf(table.getOrders())) {
+            failStoppedCalls(order, /* isResuming= */ true);
+            for (TaskPosition position : order.listPositions()) {
+                if (position.isFailed()) table.removeFailedPosition(position);
+            }
+            onKeyChanged.accept(order.orderingKey);
+        }
         table.endSuspensionOfAllKeys();
     }
 
@@ -95,20 +117,34 @@ final class KeySuspensions {
         onKeyChanged.accept(firstPosition.order.orderingKey);
     }
 
-    private void removeFailedPositions(KeyOrder order, Predicate<TaskPosition> isResumed) {
-        failStoppedCalls(order, /* isResuming= */ true);
+    /** Applies or drops each pending resume whose groups are no longer unknown. */
+    private void decidePendingResumes(KeyOrder order) {
         for (TaskPosition position : order.listPositions()) {
-            if (position.isFailed() && isResumed.test(position)) table.removeFailedPosition(position);
+            if (!position.hasPendingResume()) continue;
+            List<PendingResume> undecided = new ArrayList<>();
+            for (PendingResume resume : position.pendingResumes) {
+                Relation relation = compareQueues(resume, position);
+                if (relation == Relation.UNKNOWN) undecided.add(resume);
+                if (relation == Relation.SAME_GROUP && !position.isRemoved) table.applyResume(position, resume);
+            }
+            position.pendingResumes = List.copyOf(undecided);
         }
-        onKeyChanged.accept(order.orderingKey);
+    }
+
+    private Relation compareQueues(PendingResume resume, TaskPosition position) {
+        Relation relationIfRefused = resume.followsResumedPosition ? Relation.SAME_GROUP : Relation.OTHER_GROUP;
+        return groups.compareQueues(resume.queue, position.getQueue(), relationIfRefused);
     }
 
     /** A resume waits neither for lookups nor for pipelined tries, whose retry would no longer find the failed position. */
     private void failStoppedCalls(KeyOrder order, boolean isResuming) {
+        decidePendingResumes(order);
         Map<String, TaskPosition> firstFailuresByQueue = new LinkedHashMap<>();
         int rejectedCount = 0;
         for (TaskPosition position : order.listPositions()) {
-            if (position.requiresResume) firstFailuresByQueue.putIfAbsent(position.getQueue(), position);
+            // A pending resume can still move the position behind a later, failed one.
+            if (position.requiresResume || position.hasPendingResume())
+                firstFailuresByQueue.putIfAbsent(position.getQueue(), position);
             for (PendingEnqueue call : position.listCalls()) {
                 if (isResuming && call.state == PendingEnqueue.State.PIPELINED && !firstFailuresByQueue.isEmpty())
                     position.returnCall(call, /* mayTryBeApplied= */ true);
@@ -116,9 +152,12 @@ final class KeySuspensions {
                     failIfStopped(call, firstFailuresByQueue.values(), isResuming);
             }
             if (!position.isFailed()) continue;
-            TaskPosition firstFailure = firstFailuresByQueue.putIfAbsent(position.getQueue(), position);
+            TaskPosition firstFailure = firstFailuresByQueue.computeIfAbsent(position.getQueue(), unused -> position);
             if (position.hasOwnFailure || position.mayBeApplied) continue;
-            if (++rejectedCount > MAX_REJECTED_PER_KEY && firstFailure != null) {
+            // The first failure of the queue stands for the dropped positions, so it must stay.
+            if (++rejectedCount > MAX_REJECTED_PER_KEY
+                    && firstFailure != position
+                    && !firstFailure.hasPendingResume()) {
                 firstFailure.requiresResume = true;
                 table.removeFailedPosition(position);
             }
@@ -128,12 +167,12 @@ final class KeySuspensions {
     private void failIfStopped(PendingEnqueue call, Collection<TaskPosition> earlierFailures, boolean isResuming) {
         boolean mayBeSuspended = false;
         for (TaskPosition failure : earlierFailures) {
-            OrderingGroups.Relation relation = groups.compareQueues(call.getQueue(), failure.getQueue());
-            if (relation == OrderingGroups.Relation.SAME_GROUP) {
+            Relation relation = groups.compareQueues(call.getQueue(), failure.getQueue());
+            if (relation == Relation.SAME_GROUP && !failure.hasPendingResume()) {
                 if (isResuming || !awaitLookups(call, failure)) table.rejectCall(call, failure);
                 return;
             }
-            mayBeSuspended |= relation != OrderingGroups.Relation.OTHER_GROUP;
+            mayBeSuspended |= relation != Relation.OTHER_GROUP;
         }
         if (table.areAllKeysSuspended()) {
             table.rejectCall(call, null);
@@ -169,9 +208,9 @@ final class KeySuspensions {
         });
     }
 
-    /** Looks the task of {@code call} up once, and returns whether that is pending. */
+    /** Looks the task of {@code call} up once, and returns whether that is pending. A lookup cannot check a predecessor. */
     private boolean awaitOwnLookup(PendingEnqueue call) {
-        if (call.lookup == PendingEnqueue.Lookup.NOT_STARTED) {
+        if (call.lookup == PendingEnqueue.Lookup.NOT_STARTED && !call.task.hasAfter()) {
             call.lookup = PendingEnqueue.Lookup.PENDING;
             TaskPosition position = call.getPosition();
             sendLookup(position.identity, table.digestContent(call), call.deadlineMillis, (response, mayBeApplied) -> {

@@ -49,13 +49,17 @@ final class OrderingGroups {
 
     /** A queue whose lookup was refused is assumed to share the group of every other. */
     Relation compareQueues(String queue, String otherQueue) {
+        return compareQueues(queue, otherQueue, Relation.SAME_GROUP);
+    }
+
+    Relation compareQueues(String queue, String otherQueue, Relation relationIfRefused) {
         if (queue.equals(otherQueue)) return Relation.SAME_GROUP;
         String group = findGroup(queue);
         String otherGroup = findGroup(otherQueue);
         if (group != null && otherGroup != null)
             return group.equals(otherGroup) ? Relation.SAME_GROUP : Relation.OTHER_GROUP;
         return recentlyRefusedQueues.contains(queue) || recentlyRefusedQueues.contains(otherQueue)
-                ? Relation.SAME_GROUP
+                ? relationIfRefused
                 : Relation.UNKNOWN;
     }
 

@@ -89,13 +89,20 @@ final class PositionTable {
         } else if (!call.hasSamePayload(position.calls.element())) {
             position.mustBeSentAlone = true;
         }
+        if (position.hasPendingResume()) {
+            for (PendingResume resume : position.pendingResumes) {
+                if (resume.repeatIndex != 0) continue;
+                resume.repeatIndex = call.callIndex;
+                resume.repeatMillis = nowMillis;
+            }
+        }
         // The application's own predecessor can delay the task, and would then delay the earlier ones of a batch.
         position.mustBeSentAlone |= call.task.hasAfter();
         position.calls.add(call);
         call.setPosition(position);
     }
 
-    /** Confirms {@code call}, and as duplicates the calls of its task that wait with the same payload. */
+    /** Confirms {@code call}, and as duplicates the calls of its task that wait with the same payload and predecessor. */
     void confirmCall(PendingEnqueue call, EnqueueTaskResponse response) {
         TaskPosition position = call.getPosition();
         finishCall(call);
@@ -106,17 +113,33 @@ final class PositionTable {
             if (position.hasFailedCall) addResolvedTask(position.identity, digestContent(call));
             return;
         }
-        // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.
-        position.order.removePosition(position);
-        position.firstCallIndex = position.calls.element().callIndex;
+        // The remaining calls have another payload or predecessor. Their refusal suspends only later calls.
+        movePosition(position, position.calls.element().callIndex);
         position.isSent = false;
         position.mayBeApplied = false;
+    }
+
+    /** Gives up the calls of {@code position} that preceded {@code resume}. */
+    void applyResume(TaskPosition position, PendingResume resume) {
+        if (resume.repeatIndex == 0) {
+            removeFailedPosition(position);
+        } else if (resume.repeatIndex > position.firstCallIndex) {
+            movePosition(position, resume.repeatIndex);
+            position.firstCallMillis = resume.repeatMillis;
+            position.historyId = null;
+            position.requiresResume = false;
+        }
+    }
+
+    private static void movePosition(TaskPosition position, long firstCallIndex) {
+        position.order.removePosition(position);
+        position.firstCallIndex = firstCallIndex;
         position.order.insertPosition(position);
     }
 
     private void confirmDuplicates(PendingEnqueue confirmedCall, EnqueueTaskResponse response) {
         for (PendingEnqueue call : confirmedCall.getPosition().listCalls()) {
-            if (call.state != PendingEnqueue.State.WAITING || !call.hasSamePayload(confirmedCall)) continue;
+            if (call.state != PendingEnqueue.State.WAITING || !call.isConfirmedBy(confirmedCall)) continue;
             call.leaveAtomicBatch();
             finishCall(call);
             results.succeed(call, response.toBuilder().setDuplicate(true).build());

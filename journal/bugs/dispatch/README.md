@@ -6,6 +6,7 @@ Matching tasks with streams and polls. The [journal](../../README.md) lists the 
 - [A poll returned a task whose lease had ended](poll-held-expired-lease.md)
 - [A poll returned nothing although a task was ready](poll-misses-ready-task.md)
 - [A poll returned nothing during a store outage](poll-is-empty-during-store-outage.md)
+- [A poll was empty after its own hand-out was lost](poll-empty-after-lost-hand-out.md)
 - [A poll without a wait waits for a slow store group](poll-waits-for-slow-group.md)
 - [A poll's response exceeded its size limit](poll-size-limit.md)
 - [A repeated poll restored an expired lease](repeated-poll-revives-lease.md)

@@ -16,6 +16,9 @@ so the selector always had a partition that might yield a task, and the poll nev
 **Cost.** Such an empty poll takes 1 s longer than its wait. It can miss a task whose queue has a permit but has not been examined yet, which a later poll gets. Queues without a limit, and all queues of an owner
 without evicted partitions, are awaited as before.
 
+**Open.** That miss is a wrong answer. After a takeover, an exact answer takes a load and a commit for each such queue, which no fixed time covers, so the only alternative is the `UNAVAILABLE` of this bug.
+A smaller miss could be had by ignoring only the queues whose refusal still holds, but the first poll would then fail as in the first option. `awaitsAnEvictedQueueThatHasAPermit` is the expected failure.
+
 **Unexplained.** On real processes with a 96 MiB heap and a store on loopback, six consecutive empty polls of 8,000 queues without permits took 1.0 s each, against at most 80 ms in one run of 0.4.1.
 The first guess was the credit held for [a first missed turn](../../missed-turns.md), but the time stayed the same without it.
 

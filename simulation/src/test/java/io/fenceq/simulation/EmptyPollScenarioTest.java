@@ -92,6 +92,26 @@ class EmptyPollScenarioTest {
         assertEquals(1, scenario.await(poll).getLeaseTasks().getTasksCount());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void findsTheTaskWhoseHandOutToItWasLost(int waitMillis) {
+        deleteQueue();
+        createQueueAt(operator);
+        cacheRouteAtAllGateways(consumer);
+        scenario.enqueueTask("a", "task");
+        Request.Builder request = Scenario.createPoll();
+        request.getLeaseTasksBuilder().setWaitMillis(waitMillis);
+        var poll = scenario.submit(consumer, request);
+        scenario.runUntil(() -> scenario.getRecord("task").getAttempt() == 1);
+        var network = scenario.cluster.getNetwork();
+        for (int index = 0; index < 100; index++) network.resetRandomConnection();
+
+        Response response = scenario.await(poll);
+
+        assertEquals(1, response.getLeaseTasks().getTasksCount(), response::toString);
+        assertEquals(2, response.getLeaseTasks().getTasks(0).getAttempt());
+    }
+
     @Test
     void refusesAPollOfAQueueThatAnotherBrokerHasDeleted() {
         cacheRouteAtAllGateways(consumer);

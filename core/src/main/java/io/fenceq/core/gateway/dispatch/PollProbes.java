@@ -85,6 +85,9 @@ final class PollProbes {
     /** The probes are {@linkplain #isPending pending} until the notices of {@code ids} have arrived. */
     void awaitNotices(List<Long> ids) {
         sessionIds = ids;
+        // Earlier answers do not cover these sessions, so all owners are probed.
+        isRepeat = false;
+        needsRepeat = false;
         sendProbes();
     }
 
@@ -92,6 +95,7 @@ final class PollProbes {
     PollProbes sendOverdueProbes(long sessionId) {
         var probes = new PollProbes(pools, pool, routes, expectedQueueId);
         probes.overdueSessionId = sessionId;
+        probes.sessionIds = sessionIds;
         probes.sendProbes();
         return probes;
     }

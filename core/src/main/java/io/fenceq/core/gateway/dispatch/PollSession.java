@@ -71,6 +71,11 @@ final class PollSession extends Session {
     private boolean hasVisitedOwners;
     private boolean hasRecalledPull;
     private boolean mayHaveLostHandOut;
+
+    /** Whether the probes so far may have found a task leased by a hand-out that this poll has lost. */
+    private boolean needsNoticeProbes;
+
+    private int pendingReleaseCount;
     private boolean isFinished;
 
     PollSession(
@@ -134,10 +139,13 @@ final class PollSession extends Session {
         if (!hasSentProbes && nowNanos >= waitDeadlineNanos && tasks.isEmpty()) {
             sendProbes();
         }
+        boolean mayReturnNothing = tasks.isEmpty() && nowNanos >= waitDeadlineNanos && checkLostHandOuts();
         hasVisitedOwners = nowNanos >= waitDeadlineNanos
                 && !pool.hasAnnouncedTasks()
-                && (tasks.isEmpty() ? pulls.isEmpty() && probes.checkComplete() : probes.areAnswered());
-        if (!hasVisitedOwners && !areOverdueProbesComplete && nowNanos >= probeDeadlineNanos && tasks.isEmpty()) {
+                && (tasks.isEmpty()
+                        ? mayReturnNothing && pulls.isEmpty() && probes.checkComplete()
+                        : probes.areAnswered());
+        if (!hasVisitedOwners && !areOverdueProbesComplete && nowNanos >= probeDeadlineNanos && mayReturnNothing) {
             if (overdueProbes == null) overdueProbes = probes.sendOverdueProbes(id);
             areOverdueProbesComplete = overdueProbes.checkComplete();
             if (areOverdueProbesComplete) pulls.forEach(OutstandingPull::recall);
@@ -162,6 +170,26 @@ final class PollSession extends Session {
             pool.watchPoll(this);
             timer.scheduleBy(nowNanos < probeDeadlineNanos ? probeDeadlineNanos : pullDeadlineNanos);
         }
+    }
+
+    /** Returns whether complete probes will show that no lost hand-out of this poll holds a task. */
+    private boolean checkLostHandOuts() {
+        if (pendingReleaseCount > 0) return false;
+        if (needsNoticeProbes && !probes.isPending()) {
+            needsNoticeProbes = false;
+            polls.pools.reportInterruption(this);
+            probes.awaitNotices(List.of(id));
+        }
+        return !needsNoticeProbes;
+    }
+
+    private void invalidateProbes() {
+        if (isFinished || !tasks.isEmpty()) return;
+        needsNoticeProbes = true;
+        hasVisitedOwners = false;
+        areOverdueProbesComplete = false;
+        if (overdueProbes != null) overdueProbes.close();
+        overdueProbes = null;
     }
 
     /** A hand-out that takes longer than a poll to arrive would otherwise never reach a worker. */
@@ -248,6 +276,7 @@ final class PollSession extends Session {
     @Override
     void onCreditsReturned(int credits, boolean isInDoubt) {
         mayHaveLostHandOut |= isInDoubt;
+        if (isInDoubt) invalidateProbes();
     }
 
     @Override
@@ -269,9 +298,14 @@ final class PollSession extends Session {
     @Override
     void onLeaseNotice(SessionNotice notice) {
         LeaseNotice lease = notice.getNotice();
-        if (!receivedAttempts.contains(new AttemptId(notice.getShard(), lease.getTaskId(), lease.getAttempt()))) {
-            polls.releaseTask(lease.getReceipt());
-        }
+        if (receivedAttempts.contains(new AttemptId(notice.getShard(), lease.getTaskId(), lease.getAttempt()))) return;
+        invalidateProbes();
+        pendingReleaseCount++;
+        // If the release fails, the next probes cause another notice.
+        polls.releaseTask(lease.getReceipt(), response -> {
+            pendingReleaseCount--;
+            if (!isFinished) polls.pools.markChanged(pool);
+        });
     }
 
     private void offerCredits() {

@@ -126,9 +126,13 @@ public final class Polls {
 
     /** Returns an attempt that no client has seen. If this fails, its lease expires. */
     void releaseTask(String receipt) {
+        releaseTask(receipt, response -> {});
+    }
+
+    void releaseTask(String receipt, Consumer<Response> callback) {
         var release = ReleaseTaskRequest.newBuilder().setReceipt(receipt).setUndelivered(true);
         taskRequests.routeByReceipt(
-                new Call(pools.context, Principal.ANONYMOUS, response -> {}),
+                new Call(pools.context, Principal.ANONYMOUS, callback),
                 Request.newBuilder().setReleaseTask(release).build());
     }
 

@@ -10,6 +10,7 @@ Tokens, scopes, certificates, passwords and the audit log. The [journal](../../R
 - [A power loss undid a revocation](power-loss-undid-file-changes.md)
 - [A revoked token acted through a slow upload](revoked-token-upload.md)
 - [A status showed the errors and workers of steps beyond the scope](foreign-step-history.md)
+- [A token could test guesses of a result or payload beyond its scope](guessed-result.md)
 - [An operator request with a broken body had no audit record](incomplete-request-without-audit-record.md)
 - [Oversized feed cursors stopped a broker](oversized-feed-cursor.md)
 - [Some refused operator requests had no audit record](unaudited-refusals.md)

@@ -1,17 +1,20 @@
 package io.fenceq.core;
 
+import static io.fenceq.protocol.v1.ErrorCode.PERMISSION_DENIED;
 import static io.fenceq.protocol.v1.ErrorCode.STALE_ATTEMPT;
 import static io.fenceq.protocol.v1.ErrorCode.TASK_NOT_FOUND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.TaskRecords;
+import io.fenceq.protocol.ContentDigest;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
@@ -123,6 +126,52 @@ class ForeignTaskTest {
         setScope("cards");
         broker.assertFails(STALE_ATTEMPT, "complete_task {receipt: '" + firstAttempt.getReceipt() + "'}");
         broker.completeTask(secondAttempt);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cards", "ledger", ""})
+    void forgedReceiptCannotTestGuessesOfAResult(String scope) {
+        LeasedTask step = continueInLedger();
+        String completion = "complete_task {receipt: '%s' result: '%s'}";
+        broker.call(completion.formatted(step.getReceipt(), "sanctioned"));
+        broker.restart();
+        Receipt genuine = Receipt.parse(step.getReceipt());
+        String forged = new Receipt(
+                        genuine.shard(),
+                        genuine.tenureEpoch(),
+                        genuine.taskRow(),
+                        genuine.taskId(),
+                        genuine.attempt(),
+                        0,
+                        0)
+                .format();
+        setScope(scope);
+
+        assertEquals(
+                broker.assertFails(STALE_ATTEMPT, completion.formatted(forged, "cleared")),
+                broker.assertFails(STALE_ATTEMPT, completion.formatted(forged, "sanctioned")));
+        broker.assertFails(STALE_ATTEMPT, completion.formatted(step.getReceipt(), "cleared"));
+        assertTrue(broker.call(completion.formatted(step.getReceipt(), "sanctioned"))
+                .getCompleteTask()
+                .getDuplicate());
+    }
+
+    @Test
+    void tokenOfALaterStepCannotTestGuessesOfTheFirstPayload() {
+        String query =
+                "get_task {queue: 'ledger' task_key: '" + continueInLedger().getTaskKey() + "' content_digest: %s}";
+        long digest = new ContentDigest().digestContent("account", ByteString.copyFromUtf8("payload of payment"));
+        assertTrue(broker.call(query.formatted(Long.toUnsignedString(digest))).hasGetTask());
+        setScope("ledger");
+
+        for (long guess : List.of(digest, digest + 1))
+            broker.assertFails(PERMISSION_DENIED, query.formatted(Long.toUnsignedString(guess)));
+    }
+
+    private LeasedTask continueInLedger() {
+        broker.call("complete_task {receipt: '" + leaseTask("cards").getReceipt()
+                + "' next_step {queue: 'ledger' payload: ''}}");
+        return leaseTask("ledger");
     }
 
     private static String forgeReceipt(LeasedTask task, String taskKey) {

@@ -182,7 +182,8 @@ public final class MutableTaskRecord {
         bodyBytes = 0;
         enqueuedAt = 0;
         runAt = 0;
-        leaseSecret = 0;
+        // Only the attempt's worker may learn whether a result equals this one.
+        if (result == null) leaseSecret = 0;
         sessionId = 0;
         leaseMillis = 0;
         extensionIds = List.of();

@@ -55,6 +55,12 @@ public final class CallerChecks {
                 && operation.shard.context.getWallMillis() - finishMillis <= MAX_RECEIPT_DELAY_MILLIS;
     }
 
+    public static boolean checkFirstStep(RequestOperation operation, QueuePartition origin) {
+        return !operation.request.hasCaller()
+                || canReach(operation, origin)
+                || denyOperation(operation, "does not cover the first queue of the task");
+    }
+
     public static boolean coversLastStep(RequestOperation operation, TaskRow task, QueuePartition origin) {
         List<Continuation> steps = task.record.continuations;
         return !operation.request.hasCaller()

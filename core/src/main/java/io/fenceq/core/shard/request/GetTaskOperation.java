@@ -32,6 +32,8 @@ final class GetTaskOperation extends TaskKeyOperation {
     @Override
     void runOnTask(QueuePartition partition, TaskRow task) {
         GetTaskRequest query = request.getRequest().getGetTask();
+        // The digest is that of the first step, even if the task key names a later one.
+        if (query.hasContentDigest() && stepKey != null && !CallerChecks.checkFirstStep(this, partition)) return;
         if (query.hasContentDigest() && query.getContentDigest() != task.record.contentDigest) {
             failAfterCommit(ErrorCode.TASK_KEY_CONFLICT, "taskKey=" + taskKey + " has another contentDigest");
             return;

@@ -145,9 +145,12 @@ final class ReceiptOperation extends RequestOperation {
                 : null;
     }
 
+    /** Without the attempt's secret, the answer is the same for every result. A task that finished under 0.5.0 has none. */
     private boolean hasOtherResult(TaskRow task) {
         ByteString result = findResult();
-        return result != null && !result.equals(task.record.result);
+        if (result == null || task.record.result == null) return result != null;
+        return task.record.leaseSecret != 0
+                && (task.record.leaseSecret != receipt.secret() || !result.equals(task.record.result));
     }
 
     private boolean hasNextStep() {

@@ -19,3 +19,5 @@ Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../RE
 - [A retry changed tasks that nobody had selected](retry-changes-unselected-tasks.md)
 - [An owner of 0.4.0 ignored a repair's conditions](old-owner-ignores-conditions.md)
 - [Long names were listed out of order](long-names-listed-out-of-order.md)
+- [The copy of a refused split was applied](refused-split-applied-by-copy.md)
+- [The repeat of a successful deletion reported a missing queue](repeated-deletion-reports-missing-queue.md)

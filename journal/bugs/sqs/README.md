@@ -2,6 +2,7 @@
 
 The SQS adapter. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [`CreateQueue` reported a missing queue](creation-reports-missing-queue.md)
 - [A broker of 0.4.0 could not shorten a visibility timeout](old-gateway-cannot-shorten-visibility.md)
 - [A handle expired with a visibility timeout of 0](handle-refused-after-zero-visibility.md)
 - [A long poll applied a redrive policy that had been removed](long-poll-uses-removed-redrive-policy.md)

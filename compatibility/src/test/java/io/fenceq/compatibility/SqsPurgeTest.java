@@ -7,6 +7,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends several tries of one call, with the invocation ID that an AWS SDK gives all of them. */
 class SqsPurgeTest extends SqsTestBase {
@@ -49,11 +51,31 @@ class SqsPurgeTest extends SqsTestBase {
         assertEquals(List.of("correct amount"), drainBodies(url));
     }
 
-    /** Returns the HTTP status. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatOfADeletionSucceedsAndSparesALaterQueue(boolean hasMessage) throws Exception {
+        String url = createQueue("deleted-" + hasMessage);
+        if (hasMessage) sendMessage(url, "g", "old", "old");
+        assertEquals(200, sendAction("DeleteQueue", url, "call-1"));
+        assertEquals(200, sendAction("DeleteQueue", url, "call-1"));
+        assertEquals(400, sendAction("DeleteQueue", url, "call-2"));
+        createQueue("deleted-" + hasMessage);
+        sendMessage(url, "g", "new", "new");
+
+        assertEquals(200, sendAction("DeleteQueue", url, "call-1"));
+
+        assertEquals(List.of("new"), drainBodies(url));
+    }
+
     private int sendPurge(String url, String invocationId) throws Exception {
+        return sendAction("PurgeQueue", url, invocationId);
+    }
+
+    /** Returns the HTTP status. */
+    private int sendAction(String action, String url, String invocationId) throws Exception {
         HttpRequest request = HttpRequest.newBuilder(cluster.getUri("/"))
                 .header("Content-Type", "application/x-amz-json-1.0")
-                .header("X-Amz-Target", "AmazonSQS.PurgeQueue")
+                .header("X-Amz-Target", "AmazonSQS." + action)
                 .header("amz-sdk-invocation-id", invocationId)
                 .POST(HttpRequest.BodyPublishers.ofString("{\"QueueUrl\": \"" + url + "\"}"))
                 .build();

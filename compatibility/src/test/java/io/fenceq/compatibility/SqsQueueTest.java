@@ -78,6 +78,16 @@ class SqsQueueTest extends SqsTestBase {
     }
 
     @Test
+    void reportsAConflictWithTheOrderingGroupOfTheName() throws Exception {
+        callNativeApi("PUT", "/v1/queues/native", "{\"orderingGroup\": \"taken.fifo\", \"partitionCount\": 3}");
+
+        String message =
+                assertError("QueueAlreadyExists", () -> createQueue("taken")).getMessage();
+
+        assertTrue(message.contains("partitionCount=3"), message);
+    }
+
+    @Test
     void appliesChangedAttributesAndTags() {
         String url = sqs.createQueue(request -> request.queueName("changed.fifo")
                         .attributesWithStrings(Map.of("FifoQueue", "true"))

@@ -60,10 +60,10 @@ class DelayedChangeScenarioTest {
         assertTrue(call(createDeletion("third")).hasDeleteQueue());
         scenario.createQueue(scenario.getOwner(), 1);
 
-        for (Request.Builder copy :
-                List.of(createQueuePause(true, "first"), createKeyPause(true, "second"), createDeletion("third"))) {
+        for (Request.Builder copy : List.of(createQueuePause(true, "first"), createKeyPause(true, "second"))) {
             assertEquals(ErrorCode.QUEUE_NOT_FOUND, call(copy).getProblem().getCode());
         }
+        assertTrue(call(createDeletion("third")).hasDeleteQueue());
         scenario.enqueueTask("account", "charge");
         assertEquals(List.of("charge"), scenario.drainTaskKeys());
     }

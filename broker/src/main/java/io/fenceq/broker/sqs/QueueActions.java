@@ -16,10 +16,8 @@ import io.fenceq.broker.sqs.SqsModel.UntagInput;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
-import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.Request;
-import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.UpdateQueueRequest;
 import java.time.Duration;
 import java.time.Instant;
@@ -77,7 +75,13 @@ final class QueueActions {
                 .thenCompose(checked -> call.submitRequest(Request.newBuilder().setCreateQueue(creation)))
                 // SQS compares only the attributes that the request has; the native API also compares defaults.
                 .thenCompose(response -> response.getProblem().getCode() == ErrorCode.QUEUE_CONFLICT
-                        ? call.getQueue(name)
+                        ? call.getQueue(name).exceptionally(failure -> {
+                            SqsException exception = SqsException.unwrapFailure(failure);
+                            // The conflict can be with the ordering group of that name.
+                            throw exception.error == SqsError.QUEUE_DOES_NOT_EXIST
+                                    ? SqsException.convertProblem(response.getProblem())
+                                    : exception;
+                        })
                         : completedFuture(SqsCall.checkResponse(response).getCreateQueue()))
                 .thenApply(queue -> {
                     checkSameAttributes(queue, attributes);
@@ -150,33 +154,35 @@ final class QueueActions {
     }
 
     /**
-     * The first deletion addresses the same queue in every try of the call. All further requests name the queue ID that was
-     * read before it, so none reaches a later queue of that name.
+     * The first deletion has the same outcome in every try of the call. All further requests name the queue ID of its refusal,
+     * so none reaches a later queue of that name.
      */
     CompletableFuture<?> deleteQueue(SqsCall call, QueueInput input) {
-        String name = SqsNames.parseQueueUrl(input.queueUrl());
-        var query = GetQueueRequest.newBuilder().setQueue(name).setOmitPartitions(true);
-        return call.submitRequest(Request.newBuilder().setGetQueue(query))
-                .thenCompose(lookUp -> deleteQueue(call, name, lookUp, 0));
+        return deleteQueue(call, SqsNames.parseQueueUrl(input.queueUrl()), /* queueId= */ 0, /* purgeCount= */ 0);
     }
 
     /** The native API deletes only an empty queue. The time limit of the purge ends the repetition. */
-    private CompletableFuture<Object> deleteQueue(SqsCall call, String name, Response lookUp, int purgeCount) {
+    private CompletableFuture<Object> deleteQueue(SqsCall call, String name, long queueId, int purgeCount) {
         String requestId = call.getInvocationId().isEmpty() ? "" : call.getInvocationId() + "/" + purgeCount;
-        long queueId = lookUp.getGetQueue().getQueueId();
         var deletion = Request.newBuilder()
                 .setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue(name).setRequestId(requestId));
         if (purgeCount > 0) deletion.setExpectedQueueId(queueId);
         return call.submitRequest(deletion).thenCompose(response -> {
-            if (response.getProblem().getCode() == ErrorCode.QUEUE_CONFLICT) {
-                SqsCall.checkResponse(lookUp);
-                return QueuePurge.purgeQueue(
-                                call, QueuePurge.createRequest(name, requestId).setExpectedQueueId(queueId))
-                        .thenCompose(done -> deleteQueue(call, name, lookUp, purgeCount + 1));
-            }
             configs.removeConfig(name);
-            SqsCall.checkResponse(response);
-            return completedFuture(Map.of());
+            if (response.getProblem().getCode() != ErrorCode.QUEUE_CONFLICT) {
+                SqsCall.checkResponse(response);
+                return completedFuture(Map.of());
+            }
+            long refusedId = response.getProblem().getQueueId();
+            return QueuePurge.purgeQueue(
+                            call, QueuePurge.createRequest(name, requestId).setExpectedQueueId(refusedId))
+                    .thenCompose(done -> deleteQueue(call, name, refusedId, purgeCount + 1))
+                    .exceptionally(failure -> {
+                        SqsException exception = SqsException.unwrapFailure(failure);
+                        // The queue existed when the call began, so an earlier try may have deleted it.
+                        if (exception.error == SqsError.QUEUE_DOES_NOT_EXIST) return Map.of();
+                        throw exception;
+                    });
         });
     }
 

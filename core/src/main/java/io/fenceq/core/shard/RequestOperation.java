@@ -20,6 +20,7 @@ import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.ChangeRow;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.wire.FieldWriter;
 import java.util.function.Consumer;
@@ -30,6 +31,8 @@ public abstract class RequestOperation extends TimedOperation {
     public final Shard shard;
     public final ShardRequest request;
     protected final ShardCall call;
+
+    private @Nullable ChangeRow ownChange;
 
     public RequestOperation(Shard shard, ShardCall call) {
         super(shard.operations);
@@ -57,7 +60,16 @@ public abstract class RequestOperation extends TimedOperation {
         boolean isOtherChange = outcome != null
                 && !outcome.getExactChangeId().isEmpty()
                 && !outcome.getExactChangeId().equals(exactId);
-        return isOtherChange ? requireChange(exactId) : change;
+        ownChange = isOtherChange ? requireChange(exactId) : change;
+        return ownChange;
+    }
+
+    /** Repeats the refusal of an earlier copy of the change. Returns false if there is none. Its row is loaded. */
+    public final boolean answerIfRefused() {
+        ChangeRecord outcome = ownChange == null ? null : ownChange.getOutcome();
+        if (outcome == null || !outcome.hasProblem()) return false;
+        replyAfterCommit(Response.newBuilder().setProblem(outcome.getProblem()));
+        return true;
     }
 
     public final void recordChange(ChangeRow change, ChangeRecord.Builder outcome) {
@@ -90,8 +102,12 @@ public abstract class RequestOperation extends TimedOperation {
         AnswerRun.answerAfterCommit(shard.tenure, call);
     }
 
+    /** A final refusal becomes the outcome of the operation's {@linkplain #requireOwnChange change}, unless that has one. */
     public final void failAfterCommit(ErrorCode code, String detail) {
-        replyAfterCommit(Response.newBuilder().setProblem(Problems.create(code, detail)));
+        Problem problem = Problems.create(code, detail);
+        if (ownChange != null && ownChange.isLoaded() && ownChange.getOutcome() == null && !problem.getRetryable())
+            recordChange(ownChange, ChangeRecord.newBuilder().setProblem(problem));
+        replyAfterCommit(Response.newBuilder().setProblem(problem));
     }
 
     /** Only for an answer that no later owner can contradict. */

@@ -140,21 +140,31 @@ public final class QueueRequests {
 
     public void deleteQueue(Call call, Request request) {
         String name = request.getDeleteQueue().getQueue();
-        directory.lookUpTarget(call, name, request, queue -> {
-            if (!checkQueueId(call, request, queue)) return;
-            Consumer<Optional<QueueState>> onState = state -> {
-                if (state.isEmpty()) {
-                    call.reply(Response.newBuilder().setDeleteQueue(DeleteQueueResponse.getDefaultInstance()));
-                } else {
-                    call.fail(ErrorCode.QUEUE_CONFLICT, "queue=" + name + " has unfinished or dead-lettered tasks");
-                }
-            };
-            var deletion = ChangeIds.createRequest(call, request).addQueueIds(queue.getQueueId());
-            directory.callCatalog(call, name, deletion, current -> {
-                call.isInDoubt = true;
-                if (current.isEmpty() || current.get().getQueueId() != queue.getQueueId())
-                    onState.accept(Optional.empty());
-                else directory.synchronize(call, current.get(), SyncPurpose.COUNTS, onState);
+        Call lookUp = call.createPart(failure -> {
+            // The catalog knows whether an earlier copy of this request has deleted the queue.
+            if (failure.getProblem().getCode() == ErrorCode.QUEUE_NOT_FOUND) deleteTarget(call, request, 0, false);
+            else call.reply(failure);
+        });
+        directory.lookUpTarget(lookUp, name, request, queue -> {
+            if (checkQueueId(call, request, queue)) deleteTarget(call, request, queue.getQueueId(), false);
+        });
+    }
+
+    /** {@code queueId} is 0 if the queue is gone. With {@code isRefused}, the catalog records that the queue was not empty. */
+    private void deleteTarget(Call call, Request request, long queueId, boolean isRefused) {
+        Runnable confirm =
+                () -> call.reply(Response.newBuilder().setDeleteQueue(DeleteQueueResponse.getDefaultInstance()));
+        var deletion =
+                ChangeIds.createRequest(call, request).addQueueIds(queueId).setIsDeletionRefused(isRefused);
+        directory.callCatalog(call, request.getDeleteQueue().getQueue(), deletion, current -> {
+            call.isInDoubt = true;
+            if (current.isEmpty() || current.get().getQueueId() != queueId) {
+                confirm.run();
+                return;
+            }
+            directory.synchronize(call, current.get(), SyncPurpose.COUNTS, state -> {
+                if (state.isEmpty()) confirm.run();
+                else deleteTarget(call, request, queueId, true);
             });
         });
     }

@@ -132,7 +132,7 @@ public final class CatalogOperation extends RequestOperation {
                     + ", not " + creation.getPartitionCount();
         }
         if (conflict != null) {
-            refuseChange(ErrorCode.QUEUE_CONFLICT, "queue=" + creation.getQueue() + " conflicts: " + conflict);
+            failAfterCommit(ErrorCode.QUEUE_CONFLICT, "queue=" + creation.getQueue() + " conflicts: " + conflict);
             return;
         }
         if (existing == null) {
@@ -223,7 +223,7 @@ public final class CatalogOperation extends RequestOperation {
             next.putAllLabels(update.getLabelsMap());
             String excess = Labels.findExcess(next.getLabelsMap());
             if (excess != null) {
-                refuseChange(ErrorCode.INVALID_ARGUMENT, excess);
+                failAfterCommit(ErrorCode.INVALID_ARGUMENT, excess);
                 return;
             }
             if (!changeRateLimit(
@@ -270,14 +270,28 @@ public final class CatalogOperation extends RequestOperation {
                 .setResponse(Response.newBuilder().setEndReplay(EndReplayResponse.getDefaultInstance())));
     }
 
+    /** A copy of a deletion that has begun succeeds once its queue is gone, unless its refusal has been recorded. */
     private void beginDeletion(String name) {
         var row = requireQueue(name);
-        if (isWaiting() || answerIfRepeated(name, row.getValue())) return;
+        if (isWaiting() || answerIfRefused()) return;
         QueueDescriptor queue = row.getValue();
-        if (queue != null && queue.getQueueId() == request.getQueueIds(0) && queue.getStatus() == Status.ACTIVE) {
-            row.setValue(createNextVersion(queue).setStatus(Status.DELETING).build());
+        ChangeRecord outcome = change == null ? null : change.getOutcome();
+        // The gateway's look-up, which every copy repeats, finds either the recorded queue or none.
+        if (queue == null || queue.getQueueId() != request.getQueueIds(0)) {
+            if (outcome == null) failAfterCommit(ErrorCode.QUEUE_NOT_FOUND, "queue=" + name + " does not exist");
+            else replyWithQueue(queue);
+        } else if (request.getIsDeletionRefused()) {
+            Problem.Builder refusal = Problems.create(
+                            ErrorCode.QUEUE_CONFLICT, "queue=" + name + " has unfinished or dead-lettered tasks")
+                    .toBuilder()
+                    .setQueueId(queue.getQueueId());
+            recordChange(requireNonNull(change), ChangeRecord.newBuilder().setProblem(refusal));
+            replyAfterCommit(Response.newBuilder().setProblem(refusal));
+        } else {
+            if (outcome == null && queue.getStatus() == Status.ACTIVE)
+                row.setValue(createNextVersion(queue).setStatus(Status.DELETING).build());
+            replyWithQueue(row.getValue());
         }
-        replyWithQueue(row.getValue());
     }
 
     private void finishDeletion(FinishDeletion deletion) {
@@ -345,7 +359,7 @@ public final class CatalogOperation extends RequestOperation {
         if (isWaiting()) return false;
         if (!newName.isEmpty() && newRow.getValue() == null) {
             Problem problem = RateLimitOperation.createNotFound(newName);
-            refuseChange(problem.getCode(), problem.getDetail());
+            failAfterCommit(problem.getCode(), problem.getDetail());
             return false;
         }
         addQueueCount(oldRow, -1);
@@ -377,10 +391,9 @@ public final class CatalogOperation extends RequestOperation {
     private boolean answerIfRepeated(String name, @Nullable QueueDescriptor queue) {
         ChangeRecord outcome = change == null ? null : change.getOutcome();
         if (outcome == null) return false;
+        if (answerIfRefused()) return true;
         Request clientRequest = request.getRequest();
-        if (outcome.hasProblem()) {
-            replyAfterCommit(Response.newBuilder().setProblem(outcome.getProblem()));
-        } else if (clientRequest.hasDeleteQueue() || (queue != null && queue.getQueueId() == outcome.getQueueId())) {
+        if (queue != null && queue.getQueueId() == outcome.getQueueId()) {
             replyWithQueue(queue);
         } else {
             failAfterCommit(
@@ -389,11 +402,6 @@ public final class CatalogOperation extends RequestOperation {
                             + " an earlier try of this request");
         }
         return true;
-    }
-
-    private void refuseChange(ErrorCode code, String detail) {
-        recordOutcome(ChangeRecord.newBuilder().setProblem(Problems.create(code, detail)));
-        failAfterCommit(code, detail);
     }
 
     private void recordOutcome(ChangeRecord.Builder outcome) {

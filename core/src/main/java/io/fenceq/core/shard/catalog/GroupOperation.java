@@ -32,7 +32,7 @@ public final class GroupOperation extends RequestOperation {
                 : clientRequest.getUpdateGroup().getGroup();
         ChangeRow change = requireOwnChange();
         var row = requireMessage(RowKeys.forName(RowKeys.GROUP_NAME, name), GroupRecord.parser());
-        if (isWaiting()) return;
+        if (isWaiting() || answerIfRefused()) return;
         if (change != null && change.getOutcome() == null) {
             GroupRecord previous = row.getValue();
 

@@ -8,6 +8,8 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Lease protocol](lease-protocol.md) | Writes that time out and commit later |
 | [Call order in the producer](producer-order.md) | Call order across queues and retries |
 | [The scope of a resume](resume-scope.md) | One specification of call order for four SDKs |
+| [The age of a request](request-age.md) | Late retries at the end of a retention, and `timeout_millis` at every hop |
+| [Data of early releases](data-of-early-releases.md) | Why some of their faults have no later fix |
 | [The predecessor check](predecessor-check.md) | Why `after` needs a call ID, and pipelining in the SDKs |
 | [Delayed copies of an operator's change](delayed-changes.md) | A retried change that arrives after a newer one |
 | [A repair by filter that meets its own effects](repair-by-filter.md) | Paging through an index that the repair changes |

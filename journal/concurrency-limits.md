@@ -52,6 +52,18 @@ Each answer says how many permits the shard may keep, and the ledger asks for a 
 Reuse did not make `chaos` pass with `maxLeased` 60 on all 20 queues. At its default rate the busiest queue is offered 430 tasks/s, which leaves each permit 140 ms per task, and a handler and a completion under faults together take longer.
 With `--seed 40 --seconds 90 --rate 1000`, the longest wait was 75, 73 and 62 s over these changes, against a limit of 32 s, but those runs had saturated CPUs.
 
+## Open: an empty poll while a permit moves
+
+A completion is answered before its permit has reached another partition, so the next poll without a wait can be empty. A fix is possible, and none was built. These were compared by reading:
+
+| Option | Obstacle |
+|---|---|
+| The probes add up the leases, and the poll continues while the sum is below the limit | A busy limit is about a tenth below its maximum, so polls without a wait would become waiting polls that end in `UNAVAILABLE`. The probes also miss the other queues of a shared limit. |
+| The ledger recounts all holders for each empty poll | Three commits and a report of each holder per round, exactly while the limit is saturated. |
+| A completion is answered only after the ledger has its permit | Completions would depend on the ledger's shard, and a shard could no longer keep a permit for its next task. |
+
+`LeaseLimitScenarioTest.pollWithoutAWaitGetsThePermitOfAFinishedTaskInAnotherPartition` is the expected failure.
+
 ## Workers that are rarely free
 
 A reservation lasts at most 30 s, so a queue whose owner got a credit less often lost every permit to other queues. Longer reservations would stop a small limit for that long whenever a worker leaves.

@@ -20,14 +20,14 @@ compared by reasoning, not measured.
 
 The check comes before the duplicate check. The other order is friendlier to a late retry, whose predecessor may have expired, but a
 success would then not confirm the earlier tasks, and a producer that drops `after` behind a confirmed task would reorder. A retry with the
-same call ID passes anyway.
+same call ID passes while the expired row is still stored.
 
 The owner does not wait for a missing predecessor. A stream delivers a key's requests in order unless one is refused or rerouted, and
 a waiting request would hold admission capacity exactly under overload.
 
 A finished task's row has no ordering key. Without a digest, a finished task of another key in the same partition therefore counted at first, and a read with a wrong ordering key returned it.
 Storing a fingerprint of the key would have cost every retained task its bytes. `OrderingKeyComparison` instead looks for the task's entry in the key's history, whose position follows
-from the task's row. That costs one scan, and only for a request that names such a task without a digest or call ID. Its latency is not measured.
+from the task's row. That costs one scan for a request that names such a task, [even with a digest or call ID](bugs/tasks/predecessor-of-another-key.md). Its latency is not measured.
 
 ## The SDKs
 
@@ -99,7 +99,7 @@ A call that names itself in `after` would replace its own lookup, but with the s
 The new checks found one fault in both SDKs, at seed 21 in Java. If a repeated batch had a confirmed task after a failed one, and another task had failed later, the lookup of that later task could end first and
 suspend the confirmed one, which failed the batch. All tasks of a repeated batch now count as possible duplicates. After that, 30,000 seeds pass each of the three checks.
 
-## An open case
+## A predecessor at the end of its retention
 
-A key's first task is named by its digest, so an old copy of it counts. If that copy expires between its successor's commit and its own, the task is created
-again, behind the successor. That takes a repeat at the very end of the retention, which the guarantees already exclude.
+A key's first task is named by its digest, so an old copy of it counts. If that copy expired between its successor's commit and its own, the task was created
+again, behind the successor. It is now [judged by its first try](request-age.md), which precedes the successor's, and so is a duplicate.

@@ -1,8 +1,10 @@
 package io.fenceq.broker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
@@ -18,6 +20,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.MetadataUtils;
+import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -90,6 +93,58 @@ class CallAgeTest {
         assertFalse(
                 TestBroker.JSON.readTree(response.body()).required("retryable").booleanValue());
         assertEquals(0, broker.countTasks("http"));
+    }
+
+    @Test
+    void uploadAndRetryAgeCountForTheRetentionButNotForTheLoss() throws Exception {
+        broker.call("PUT", "/v1/queues/short", "{\"orderingGroup\": \"short\", \"taskKeyRetentionMillis\": 10000}");
+        String task = "{\"taskKey\": \"charge\", \"payload\": \"\"}";
+        var agedEnqueue = HttpRequest.newBuilder(broker.getUri("/v1/queues/short/tasks"))
+                .header("fenceq-retry-age-millis", "60000")
+                .POST(HttpRequest.BodyPublishers.ofString(task));
+        assertEquals(200, broker.send(agedEnqueue).statusCode());
+        JsonNode lease = broker.call("POST", "/v1/leases", "{\"queues\": [\"short\"]}");
+        broker.call("POST", "/v1/leases/complete", "{\"receipt\": " + lease.findValue("receipt") + "}");
+
+        try (var socket = new Socket()) {
+            socket.connect(broker.getSocketAddress());
+            String head =
+                    "POST /v1/queues/short/tasks HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\ncontent-length: ";
+            socket.getOutputStream().write((head + task.length() + "\r\n\r\n").getBytes(UTF_8));
+            Thread.sleep(10_000);
+            TestBroker.waitUntil(() ->
+                    broker.send("GET", "/v1/queues/short/tasks/charge", "").statusCode() == 404);
+            socket.getOutputStream().write(task.getBytes(UTF_8));
+            String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
+            assertTrue(response.contains("\"duplicate\":true"), response);
+        }
+
+        assertTrue(TestBroker.parseJson(broker.send(agedEnqueue).body())
+                .required("duplicate")
+                .booleanValue());
+        assertFalse(broker.call("POST", "/v1/queues/short/tasks", task)
+                .required("duplicate")
+                .booleanValue());
+    }
+
+    @Test
+    void tryThatDoesNotKnowTheLossIsRefusedUntilItNamesItsHistoryId() throws Exception {
+        broker.createQueue("known");
+        String body = "{\"tasks\": [{\"queue\": \"known\", \"taskKey\": \"refund\", \"payload\": \"\"}]}";
+        var request =
+                HttpRequest.newBuilder(broker.getUri("/v1/tasks")).POST(HttpRequest.BodyPublishers.ofString(body));
+
+        JsonNode problem = TestBroker.parseJson(broker.send(request.setHeader("fenceq-known-history-ids", "0"))
+                        .body())
+                .findValue("problem");
+
+        assertTrue(problem.required("retryable").booleanValue());
+        assertEquals(0, broker.countTasks("known"));
+        broker.send(request.setHeader(
+                "fenceq-known-history-ids", "0," + problem.required("historyId").asText()));
+        assertEquals(1, broker.countTasks("known"));
+        TestBroker.assertProblem(
+                400, "INVALID_ARGUMENT", broker.send(request.setHeader("fenceq-known-history-ids", "a")));
     }
 
     @Test

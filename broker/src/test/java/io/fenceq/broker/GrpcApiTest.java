@@ -210,6 +210,15 @@ class GrpcApiTest {
     }
 
     @Test
+    void refusesUnknownFieldOfPredecessor() {
+        var task = TASK.toBuilder();
+        task.getAfterBuilder().setTaskKey("earlier").setUnknownFields(UNKNOWN_FIELD);
+        String message = assertThrows(StatusRuntimeException.class, () -> stub.enqueueTask(task.build()))
+                .getMessage();
+        assertTrue(message.contains("Predecessor has an unknown field"), message);
+    }
+
+    @Test
     void refusesUnknownFieldOfNextStep() {
         var completion = CompleteTaskRequest.newBuilder()
                 .setNextStep(NextStep.newBuilder().setUnknownFields(UNKNOWN_FIELD))

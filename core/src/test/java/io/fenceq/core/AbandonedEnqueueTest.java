@@ -49,6 +49,19 @@ class AbandonedEnqueueTest {
     }
 
     @Test
+    void dropsABatchAfterItsCallersTimeout() {
+        Request.Builder batch = createEnqueue(300).toBuilder();
+        var task = batch.getEnqueueTask();
+        batch.getEnqueueTasksBuilder().addTasks(task);
+        model.getGateway().submit(Principal.ANONYMOUS, batch.build(), responses::add);
+
+        assertEquals(ErrorCode.TASK_NOT_FOUND, getTaskAfterStall().getProblem().getCode());
+        assertEquals(
+                ErrorCode.OVERLOADED,
+                responses.get(0).getEnqueueTasks().getResults(0).getProblem().getCode());
+    }
+
+    @Test
     void dropsTheEnqueueOfACancelledCall() {
         Runnable cancellation = model.getGateway().submit(Principal.ANONYMOUS, createEnqueue(0), responses::add);
         cancellation.run();

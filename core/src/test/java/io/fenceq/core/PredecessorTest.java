@@ -108,6 +108,26 @@ class PredecessorTest {
     }
 
     @Test
+    void callIdOrDigestOfAFinishedTaskOfAnotherOrderingKeyIsNoPredecessor() {
+        broker.call(
+                "enqueue_task {queue: 'q' ordering_key: 'other' task_key: 'charge' payload: 'payload of charge' call_id: 7}");
+        broker.drainTasks();
+        String digest = Long.toUnsignedString(
+                new ContentDigest().digestContent("other", ByteString.copyFromUtf8("payload of charge")));
+
+        for (String field : List.of("call_id: 7", "content_digest: " + digest))
+            broker.assertFails(
+                    PREDECESSOR_MISSING, formatEnqueue("refund", "after {task_key: 'charge' " + field + "}"));
+    }
+
+    @Test
+    void duplicateWithItsOwnCallIdStillNeedsItsPredecessor() {
+        broker.call(formatEnqueue("refund", "call_id: 7"));
+
+        broker.assertFails(PREDECESSOR_MISSING, formatEnqueue("refund", "call_id: 7 " + AFTER_CHARGE));
+    }
+
+    @Test
     void enqueueThatComparesAFinishedPredecessorKeepsItsPosition() {
         broker.enqueueTasks("q", "a", "charge");
         broker.drainTasks();

@@ -9,8 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.fenceq.core.ratelimit.TokenBucket;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,20 @@ class EvictedRateLimitScenarioTest {
                 List.of(UNLIMITED_QUEUE),
                 leaseTasks(0).stream().map(LeasedTask::getQueue).toList());
         assertTrue(scenario.scheduler.getTimeNanos() >= resumeNanos, "the task needed no read");
+    }
+
+    @Test
+    void awaitsAnEvictedQueueThatHasAPermit() {
+        scenario.createQueueWithTasks(
+                "pay.limited", 1, QueueSettings.newBuilder().setMaxDispatchPerSecond(100), 1);
+        createQueuesWithoutPermits(false);
+        long resumeNanos = scenario.scheduler.getTimeNanos() + 2 * SECOND;
+        scenario.store.setReadResultInterceptor(
+                (nodeName, operations, delivery) -> scenario.scheduler.getTimeNanos() < resumeNanos);
+
+        List<LeasedTask> tasks = leaseTasks(0);
+
+        KnownIssue.expectFailure("the poll is empty", () -> assertFalse(tasks.isEmpty(), "the poll is empty"));
     }
 
     @Test

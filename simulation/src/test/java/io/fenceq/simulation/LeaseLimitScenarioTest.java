@@ -19,6 +19,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.simulation.cluster.SimulatedBroker;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -242,6 +243,19 @@ class LeaseLimitScenarioTest {
 
         assertFalse(heldWrites.isEmpty() || completion.isDone());
         assertEquals(0, handledQueues.size());
+    }
+
+    @Test
+    void pollWithoutAWaitGetsThePermitOfAFinishedTaskInAnotherPartition() {
+        scenario.createQueueWithTasks(PAYOUTS, 6, createLimit(false, 1), 12);
+
+        KnownIssue.expectFailure("the poll is empty", () -> {
+            for (int index = 0; index < 12; index++) {
+                List<LeasedTask> tasks = pollTasks(1, 0, HOUR_MILLIS);
+                assertFalse(tasks.isEmpty(), "the poll is empty at index=" + index);
+                scenario.callSuccessfully(Scenario.createCompletion(tasks.get(0)));
+            }
+        });
     }
 
     @Test

@@ -160,7 +160,8 @@ public final class GatewayAccess {
                     callGate.endCall();
                 });
             } else {
-                cancellation = gateway.submit(principal, request, this::respond);
+                cancellation =
+                        gateway.submit(principal, CallAgeHeader.addElapsedTime(exchange, request), this::respond);
             }
         }
 

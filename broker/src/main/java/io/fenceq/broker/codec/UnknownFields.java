@@ -48,7 +48,9 @@ public final class UnknownFields {
     }
 
     private static @Nullable Problem findInTask(EnqueueTaskRequest task) {
-        return task.hasDeduplication() ? findInMessage(task) : findAtTopLevel(task);
+        Problem problem = findAtTopLevel(task);
+        if (problem == null) problem = findAtTopLevel(task.getAfter());
+        return problem == null ? findAtTopLevel(task.getDeduplication()) : problem;
     }
 
     private static @Nullable Problem findInMessage(Message message) {

@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,6 +76,7 @@ public abstract class Exchange {
     /** The part of the request that counts against the input budget while the caller is authenticated. */
     private long inputBytes;
 
+    private long startNanos;
     private long deadlineNanos;
     private long discardedBytes;
     private int responseBytes;
@@ -134,6 +136,11 @@ public abstract class Exchange {
 
     public final EventLoop getEventLoop() {
         return connection.channel.eventLoop();
+    }
+
+    /** Returns the time since the request's headers arrived. */
+    public final long getElapsedMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(connection.getNanos() - startNanos);
     }
 
     /** Returns null until the request is authenticated. */
@@ -260,7 +267,8 @@ public abstract class Exchange {
             end();
             return;
         }
-        deadlineNanos = connection.getNanos() + ClientLimits.CALL_TIMEOUT.toNanos();
+        startNanos = connection.getNanos();
+        deadlineNanos = startNanos + ClientLimits.CALL_TIMEOUT.toNanos();
         isStarted = true;
         heldBytes = headBytes;
         connection.addExchange(this);

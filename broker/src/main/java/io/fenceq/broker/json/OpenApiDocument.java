@@ -90,17 +90,19 @@ public final class OpenApiDocument {
                     .set("schema", schemas.describeField(field, true));
         }
         if (CallAgeHeader.appliesTo(request.getNumber())) {
-            operation
-                    .withArrayProperty("parameters")
-                    .addObject()
-                    .put("name", CallAgeHeader.NAME)
-                    .put("in", "header")
-                    .put("required", false)
-                    .put("description", "The time since the first try of the oldest task. See docs/call-order.md.")
-                    .putObject("schema")
-                    .put("type", "integer")
-                    .put("format", "int64")
-                    .put("minimum", 0);
+            for (String name : List.of(CallAgeHeader.NAME, CallAgeHeader.RETRY_NAME)) {
+                operation
+                        .withArrayProperty("parameters")
+                        .addObject()
+                        .put("name", name)
+                        .put("in", "header")
+                        .put("required", false)
+                        .put("description", "The time since the first try of the oldest task. See docs/call-order.md.")
+                        .putObject("schema")
+                        .put("type", "integer")
+                        .put("format", "int64")
+                        .put("minimum", 0);
+            }
         }
         if (hasBody) {
             setContent(

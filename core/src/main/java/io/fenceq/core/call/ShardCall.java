@@ -2,7 +2,9 @@ package io.fenceq.core.call;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.math.LongMath;
 import io.fenceq.core.common.CallTotals;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
@@ -101,6 +103,18 @@ public final class ShardCall {
 
     public boolean isEnqueue() {
         return !tasks.isEmpty();
+    }
+
+    /** Returns an upper bound of the time since the client sent this try of an enqueue, as far as the brokers can measure it. */
+    public long getDelayMillis(long nowMillis) {
+        long gatewayArrivalMillis = deadlineMillis - extensionMillis - Context.CALL_TIMEOUT_MILLIS;
+        return transitMillis + Math.max(0, nowMillis - gatewayArrivalMillis);
+    }
+
+    /** Like {@link #getDelayMillis}, but since the client's first try. */
+    public long getAgeMillis(long nowMillis) {
+        long sentAgeMillis = callOrder == null ? 0 : Math.max(callOrder.getAgeMillis(), callOrder.getRetryAgeMillis());
+        return LongMath.saturatedAdd(Math.max(0, sentAgeMillis), getDelayMillis(nowMillis));
     }
 
     /** Returns the queue of an enqueue's first task. */

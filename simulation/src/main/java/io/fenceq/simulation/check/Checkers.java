@@ -4,6 +4,7 @@ import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.client.AttemptId;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -28,6 +29,9 @@ import java.util.function.Function;
 
 /** Runs every invariant on each commit, and on each request, response and hand-out at a broker's edge. */
 public final class Checkers {
+    /** Without a fault, an owner's bound of a request's delay exceeds the time since its arrival by two latencies and the rounding. */
+    private static final long MAX_DELAY_ERROR_NANOS = 10 * Scheduler.MILLI;
+
     private final Scheduler scheduler;
     private final CommittedState state;
     private final List<Invariant> invariants;
@@ -141,6 +145,7 @@ public final class Checkers {
         List<Consumer<Response>> checks = invariants.stream()
                 .map(invariant -> invariant.observeRequest(request))
                 .toList();
+        long arrivalNanos = scheduler.getTimeNanos();
         return response -> {
             for (Consumer<Response> check : checks) check.accept(response);
             for (LeasedTask task : response.getLeaseTasks().getTasksList()) {
@@ -152,10 +157,18 @@ public final class Checkers {
             for (int index = 0; index < enqueues.size(); index++) {
                 EnqueueResult result = DurableEnqueue.getResult(response, index);
                 // The SDK hides the refusal of a pipelined try that has overtaken its predecessor.
-                if (result.hasProblem() && result.getProblem().getCode() != ErrorCode.PREDECESSOR_MISSING)
+                if (result.hasProblem()
+                        && result.getProblem().getCode() != ErrorCode.PREDECESSOR_MISSING
+                        && !isTimeout(request, arrivalNanos, result))
                     enqueueErrorCounts.merge(result.getProblem().getCode(), 1, Integer::sum);
             }
         };
+    }
+
+    /** An enqueue must be refused once its caller has stopped waiting. */
+    private boolean isTimeout(Request request, long arrivalNanos, EnqueueResult result) {
+        return result.getProblem().getCode() == ErrorCode.UNAVAILABLE
+                && scheduler.getTimeNanos() - arrivalNanos + MAX_DELAY_ERROR_NANOS >= Enqueues.getTimeoutNanos(request);
     }
 
     /** Puts the checks between a client's connection and {@code acceptor}, the broker. */

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
@@ -31,6 +33,7 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.NextStep;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
@@ -319,6 +322,14 @@ public final class CommittedState {
         var change = new AppliedCommit.TaskChange(task, task.record, isNew ? previous : null);
         task.record = record;
         task.expiresAtMillis = expiresAtMillis;
+        if (CommittedTask.isRetired(record)) {
+            task.expiresAtMillis = ArchivedKeys.toFinalExpiry(record.getDeadlineMillis());
+            long graceEndMillis = LongMath.saturatedAdd(task.expiresAtMillis, Context.TASK_KEY_GRACE_MILLIS);
+            checkInvariant(
+                    expiresAtMillis == ArchivedKeys.toFinalExpiry(graceEndMillis),
+                    "the row of %s lacks its grace period",
+                    task);
+        }
         checkInvariant(record.getContinuationsCount() >= task.laterSteps.size(), "%s lost a step", task);
         while (task.laterSteps.size() < record.getContinuationsCount()) addStep(task);
         if (change.hasNewId()) {

@@ -41,7 +41,10 @@ public final class CommittedTask {
     TaskBody body;
 
     TaskRecord record = TaskRecord.getDefaultInstance();
+
+    /** The end of the retention. The row is stored for a grace period beyond it. */
     long expiresAtMillis;
+
     long creationSequence;
 
     /** Whether a broker has told a client of its enqueue. */

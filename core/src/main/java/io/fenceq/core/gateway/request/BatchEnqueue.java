@@ -83,6 +83,7 @@ final class BatchEnqueue {
     private final QueueDirectory directory;
     private final RequestValidator validator;
     private final Call batchCall;
+    private final int timeoutMillis;
     private final List<Task> batchTasks;
     private final EnqueueResult[] results;
     /** The callbacks that await each look-up in the catalog, with the calls that its failure fails. */
@@ -96,6 +97,7 @@ final class BatchEnqueue {
         this.directory = directory;
         this.validator = validator;
         this.batchCall = batchCall;
+        timeoutMillis = request.getTimeoutMillis();
         EnqueueTasksRequest batch = request.getEnqueueTasks();
         results = new EnqueueResult[batch.getTasksCount()];
         batchTasks = new ArrayList<>(results.length);
@@ -273,12 +275,13 @@ final class BatchEnqueue {
                 queues.add(route.name());
             }
         }
+        Request.Builder enqueue = Request.newBuilder().setEnqueueTasks(batch);
+        if (timeoutMillis != 0) enqueue.setTimeoutMillis(timeoutMillis);
         Call part = createPart(tasks, isInDoubt);
         directory.callPartition(
                 part,
                 queues,
-                request.setSplitCount(groupRoute.countSplits())
-                        .setRequest(Request.newBuilder().setEnqueueTasks(batch)),
+                request.setSplitCount(groupRoute.countSplits()).setRequest(enqueue),
                 () -> enqueueTasks(tasks, part.isInDoubt),
                 response -> part.reply(response.getResponse()));
     }

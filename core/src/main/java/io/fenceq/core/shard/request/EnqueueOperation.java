@@ -2,13 +2,11 @@ package io.fenceq.core.shard.request;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
-import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.call.ShardCall;
-import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
@@ -97,7 +95,7 @@ final class EnqueueOperation extends RequestOperation {
         /** Returns the content with which this partition has the task key, or null if it does not know any. */
         @Nullable
         Long findStoredDigest() {
-            if (task.exists()) return task.record.contentDigest;
+            if (hasTask()) return task.record.contentDigest;
             DeduplicationRecord discard = findDiscard(this);
             return discard != null && discard.hasContentDigest() ? discard.getContentDigest() : null;
         }
@@ -114,8 +112,12 @@ final class EnqueueOperation extends RequestOperation {
                             + partition.getQueueName() + " with another payload or orderingKey");
         }
 
+        boolean hasTask() {
+            return task.existsSince(firstTryMillis);
+        }
+
         boolean isNewTaskKey() {
-            return !task.exists() && findDiscard(this) == null && !inherited.hasResponse();
+            return !hasTask() && findDiscard(this) == null && !inherited.hasResponse();
         }
 
         boolean mayHaveRowsIn(AncestorFilter ancestor) {
@@ -132,12 +134,21 @@ final class EnqueueOperation extends RequestOperation {
             return window != null && window.mayExistIn(ancestor);
         }
 
+        /** A retry of the call that has created the task passes even if the predecessor has expired since. */
+        boolean hasPredecessor(PredecessorCheck check) {
+            return check.isCommitted() || (isCreatedByOwnCall() && check.hasExpired());
+        }
+
         boolean isCreatedByOwnCall() {
-            return task.exists() && task.record.getFullEnqueueCallId() == newTask.getFullCallId();
+            return hasTask() && task.record.getFullEnqueueCallId() == newTask.getFullCallId();
         }
     }
 
     private final Item[] items;
+
+    /** The shard time as of which a task key's retention is judged. */
+    private final long firstTryMillis;
+
     private boolean hasDeduplication;
     /** Present if the key has left this partition, which then creates nothing. */
     private @Nullable KeyCustody formerCustody;
@@ -145,6 +156,7 @@ final class EnqueueOperation extends RequestOperation {
     EnqueueOperation(Shard shard, ShardCall call) {
         super(shard, call);
         items = new Item[call.tasks.size()];
+        firstTryMillis = EnqueueAge.getFirstTryMillis(shard, call);
     }
 
     /** Starts the reads on arrival, so that they overlap with those of earlier enqueues. */
@@ -228,7 +240,7 @@ final class EnqueueOperation extends RequestOperation {
                 || !checkPartitions()
                 || !requireAppends()
                 || (call.splitCount > 0 && !checkCustody())
-                || !checkTransitTime()
+                || !checkTry()
                 || !checkCallOrder()
                 || !checkWindowEnds()
                 || !checkTaskKeys()) return;
@@ -257,7 +269,7 @@ final class EnqueueOperation extends RequestOperation {
 
     private boolean hasAllTasks() {
         for (Item item : items) {
-            if (!item.task.exists() || item.task.record.contentDigest != item.contentDigest) return false;
+            if (!item.hasTask() || item.task.record.contentDigest != item.contentDigest) return false;
         }
         return true;
     }
@@ -283,8 +295,7 @@ final class EnqueueOperation extends RequestOperation {
             } else if (window != null) {
                 found.setWindow(window.record.toBuilder().setPartition(item.partition.getIndex()));
             }
-            if (item.predecessor != null && (item.isCreatedByOwnCall() || item.predecessor.isCommitted()))
-                found.setHasPredecessor(true);
+            if (item.predecessor != null && item.hasPredecessor(item.predecessor)) found.setHasPredecessor(true);
             passage.addTasks(found);
         }
         return passage;
@@ -305,32 +316,30 @@ final class EnqueueOperation extends RequestOperation {
         }
     }
 
-    /** A later copy of a delayed request may have created a task whose key has expired by now. */
-    private boolean checkTransitTime() {
-        long nowMillis = shard.context.getNanos() / MILLISECOND;
-        long usedExtensionMillis =
-                call.extensionMillis == 0 ? 0 : nowMillis - call.deadlineMillis + call.extensionMillis;
-        long delayMillis = call.transitMillis + Math.max(0, usedExtensionMillis);
+    private boolean checkTry() {
         for (Item item : items) {
-            long retentionMillis = item.partition.getSettings().getTaskKeyRetentionMillis();
-            if (retentionMillis != QueueDefaults.RETAIN_FOREVER
-                    && delayMillis > Math.max(CALL_TIMEOUT_MILLIS, retentionMillis - CALL_TIMEOUT_MILLIS)) {
-                failNow(
-                        ErrorCode.UNAVAILABLE,
-                        "the request may have been delayed by " + delayMillis
-                                + " ms, which is too long for taskKeyRetentionMillis=" + retentionMillis);
-                return false;
-            }
+            String timeout = EnqueueAge.findTimeout(
+                    shard, call, item.partition.getSettings().getTaskKeyRetentionMillis());
+            if (timeout == null) continue;
+            failNow(ErrorCode.UNAVAILABLE, timeout);
+            return false;
         }
-        return true;
+        if (!shard.dataLoss.isUnknownToClient(call)) return true;
+        Problem.Builder refusal = Problems.create(
+                        ErrorCode.UNAVAILABLE,
+                        "the try may precede the restore or recovery with historyId="
+                                + Long.toUnsignedString(shard.dataLoss.getHistoryId()))
+                .toBuilder()
+                .setHistoryId(shard.dataLoss.getHistoryId());
+        replyNow(ShardResponse.newBuilder().setResponse(Response.newBuilder().setProblem(refusal)));
+        return false;
     }
 
     /** Only duplicates pass: a lost task can belong between a duplicate and the next task of the request. */
     private boolean checkCallOrder() {
         if (!isBeforeLoss()
                 || formerCustody != null
-                || Arrays.stream(items).allMatch(item -> item.task.exists() || item.inherited.hasResponse()))
-            return true;
+                || Arrays.stream(items).allMatch(item -> item.hasTask() || item.inherited.hasResponse())) return true;
         replyAfterCommit(Response.newBuilder().setProblem(Problems.PRECEDES_DATA_LOSS));
         return false;
     }
@@ -407,9 +416,8 @@ final class EnqueueOperation extends RequestOperation {
                 : null;
     }
 
-    /** The task that this call has created passed the check then, even if its predecessor has expired since. */
     private boolean followsPredecessor(Item item, PredecessorCheck predecessor) {
-        if (item.isCreatedByOwnCall() || item.inherited.getHasPredecessor() || predecessor.isCommitted()) return true;
+        if (item.inherited.getHasPredecessor() || item.hasPredecessor(predecessor)) return true;
         // An earlier task with the same ordering key commits together with this one, or neither does.
         for (Item earlier : items) {
             if (earlier == item) break;
@@ -429,7 +437,14 @@ final class EnqueueOperation extends RequestOperation {
 
     private void checkNewTaskKey(Item item) {
         DeduplicationRow window = findOpenWindow(item);
-        if (window == null && shard.tenure.isStoreSpaceLow() && formerCustody == null && !item.inherited.hasWindow()) {
+        String expiry = EnqueueAge.findExpiry(
+                shard, firstTryMillis, item.partition.getSettings().getTaskKeyRetentionMillis());
+        if (expiry != null) {
+            refuseKey(item, ErrorCode.UNAVAILABLE, expiry);
+        } else if (window == null
+                && shard.tenure.isStoreSpaceLow()
+                && formerCustody == null
+                && !item.inherited.hasWindow()) {
             shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
             refuseKey(
                     item, ErrorCode.OVERLOADED, "the store's disk is nearly full; workers can still drain the queues");
@@ -466,8 +481,8 @@ final class EnqueueOperation extends RequestOperation {
     }
 
     /** Returns the answer that the task key got when a deduplication ID discarded it, or null if none did. */
-    private static @Nullable DeduplicationRecord findDiscard(Item item) {
-        return item.discardedTaskKey != null && item.discardedTaskKey.isWindowOpen()
+    private @Nullable DeduplicationRecord findDiscard(Item item) {
+        return item.discardedTaskKey != null && item.discardedTaskKey.isOpenSince(firstTryMillis)
                 ? item.discardedTaskKey.record
                 : null;
     }
@@ -506,14 +521,14 @@ final class EnqueueOperation extends RequestOperation {
 
     /** Writes an EnqueueTaskResponse. */
     private void enqueue(Item item, FieldWriter output) {
-        if (item.inherited.hasResponse() && (!item.task.exists() || item.hasOtherContent())) {
+        if (item.inherited.hasResponse() && (!item.hasTask() || item.hasOtherContent())) {
             output.writeRawBytes(item.inherited.getResponse());
             return;
         }
         WindowRows deduplication = item.deduplication;
         // A client may repeat its call ID, and only one of its requests may report the task as new.
         boolean isApplied = call.isInDoubt && item.newTask.options.getCallId() == 0 && item.isCreatedByOwnCall();
-        DeduplicationRecord original = item.task.exists() ? null : discardIfDuplicate(item);
+        DeduplicationRecord original = item.hasTask() ? null : discardIfDuplicate(item);
         if (original != null) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
             output.writeFields(EnqueueTaskResponse.newBuilder()
@@ -524,7 +539,7 @@ final class EnqueueOperation extends RequestOperation {
                     .build());
             return;
         }
-        boolean isDuplicate = item.task.exists() && !isApplied;
+        boolean isDuplicate = item.hasTask() && !isApplied;
         if (isDuplicate) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
         } else if (!isApplied) {

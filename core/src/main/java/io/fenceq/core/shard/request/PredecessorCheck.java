@@ -2,7 +2,6 @@ package io.fenceq.core.shard.request;
 
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.common.StepKey;
-import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.RequestOperation;
@@ -27,8 +26,7 @@ final class PredecessorCheck {
     private final RowDigest keyRow;
     private final TaskRow task;
 
-    /** Null if a content digest or a call ID identifies the predecessor, which spares the read of its key's history. */
-    private final @Nullable OrderingKeyComparison comparison;
+    private final OrderingKeyComparison comparison;
 
     private @Nullable DeduplicationRow discardedTaskKey;
 
@@ -44,14 +42,12 @@ final class PredecessorCheck {
         task = operation.requireNewTask(
                 partition,
                 getRowKeys().digestKey(queueId, predecessor.getTaskKeyBytes().toByteArray()));
-        comparison = predecessor.hasContentDigest() || predecessor.getCallId() != 0
-                ? null
-                : new OrderingKeyComparison(operation, task, keyRow);
+        comparison = new OrderingKeyComparison(operation, task, keyRow);
     }
 
     /** Call before each decision, once the predecessor's row is loaded. */
     void requireOrderingKey() {
-        if (comparison != null) comparison.requireHistoryEntry();
+        if (hasNamedTask()) comparison.requireHistoryEntry();
     }
 
     /** Call before each decision, because the partition may have discarded its first task key meanwhile. */
@@ -66,21 +62,22 @@ final class PredecessorCheck {
     }
 
     boolean isCommitted() {
-        if (task.exists()) {
-            if (comparison != null) return comparison.isMatch();
-            MutableTaskRecord record = task.record;
-            // A finished task retains its ordering key only in its content digest.
-            return matches(
-                    task,
-                    task.isRetired() ? keyRow : record.keyRow,
-                    record.contentDigest,
-                    record.getFullEnqueueCallId());
-        }
+        if (task.exists()) return hasNamedTask() && comparison.isMatch();
         return discardedTaskKey != null
                 && discardedTaskKey.isWindowOpen()
                 && (!discardedTaskKey.record.hasKeyRow()
                         || discardedTaskKey.record.getKeyRow().equals(keyRow.toRowKey(RowKeys.KEY)))
                 && matches(task, keyRow, discardedTaskKey.record.getContentDigest(), /* callId= */ 0);
+    }
+
+    /** Returns whether the predecessor was committed and has expired within the grace period. Its ordering key is unknown by then. */
+    boolean hasExpired() {
+        return !task.exists() && task.isRetired() && hasNamedTask();
+    }
+
+    /** Compares all but the ordering key, which neither a digest nor a call ID proves: the caller may know those of any task. */
+    private boolean hasNamedTask() {
+        return matches(task, keyRow, task.record.contentDigest, task.record.getFullEnqueueCallId());
     }
 
     /** Returns whether the enqueue that the arguments describe is the predecessor. */

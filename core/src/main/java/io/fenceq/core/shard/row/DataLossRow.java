@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.MutableTaskRecord;
@@ -82,8 +83,19 @@ public final class DataLossRow extends Row {
         CallOrder order = enqueue.callOrder;
         if (reopeningMillis == null || order == null) return false;
         if (getHistoryId() != NO_HISTORY_ID && order.getHistoryId() == getHistoryId()) return false;
-        return enqueue.request.getIsFromOtherHistory()
-                || order.getAgeMillis() > storage.tenure.getShardTimeMillis() - reopeningMillis;
+        if (enqueue.request.getIsFromOtherHistory()) return true;
+        long delayMillis = enqueue.getDelayMillis(storage.context.getNanos() / Context.MILLISECOND);
+        return order.getAgeMillis() > 0
+                && order.getAgeMillis() > storage.tenure.getShardTimeMillis() - reopeningMillis - delayMillis;
+    }
+
+    /** Returns whether the client shows that it may have sent this try before the loss, whatever age it states. */
+    public boolean isUnknownToClient(ShardCall enqueue) {
+        CallOrder order = enqueue.callOrder;
+        return order != null
+                && order.getKnownHistoryIdsCount() > 0
+                && getHistoryId() != NO_HISTORY_ID
+                && !order.getKnownHistoryIdsList().contains(getHistoryId());
     }
 
     /** Ends the shard's reconciliation. */

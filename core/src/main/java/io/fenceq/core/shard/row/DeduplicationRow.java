@@ -35,7 +35,12 @@ public final class DeduplicationRow extends Row {
 
     /** Shard time never runs ahead, so no clock error ends a window early. */
     public boolean isWindowOpen() {
-        return storage.tenure.getShardTimeMillis() < record.getShardDeadlineMillis();
+        return isOpenSince(storage.tenure.getShardTimeMillis());
+    }
+
+    /** See {@link TaskRow#existsSince}. {@code shardMillis} is not negative. */
+    public boolean isOpenSince(long shardMillis) {
+        return shardMillis < record.getShardDeadlineMillis();
     }
 
     /** Returns the epoch in which the window was opened. */
@@ -135,8 +140,12 @@ public final class DeduplicationRow extends Row {
     }
 
     private long getExpiryMillis() {
+        boolean isOfTaskKey = record.hasContentDigest();
+        long deadlineMillis = record.getShardDeadlineMillis();
         return Longs.max(
-                record.getShardDeadlineMillis(), record.getMinExpiryMillis(), record.getKeyWindowsDeadlineMillis());
+                isOfTaskKey ? TaskRow.getRowExpiryMillis(deadlineMillis) : deadlineMillis,
+                record.getMinExpiryMillis(),
+                record.getKeyWindowsDeadlineMillis());
     }
 
     @Override

@@ -3,8 +3,10 @@ package io.fenceq.core.shard.row;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.IndexEntry;
@@ -161,9 +163,12 @@ public final class TaskRow extends DigestRow {
     /** Returns whether the task key is known: its task is unfinished, dead-lettered, or within its retention. */
     @Override
     public boolean exists() {
-        return isRetired()
-                ? storage.tenure.getShardTimeMillis() < record.deadlineMillis
-                : getState() != TaskState.TASK_STATE_UNSPECIFIED;
+        return isRetired() ? existsSince(storage.tenure.getShardTimeMillis()) : hasBody();
+    }
+
+    /** Returns whether the task key has been known at or after {@code shardMillis}. It is exact within the grace period. */
+    public boolean existsSince(long shardMillis) {
+        return isRetired() ? shardMillis < record.deadlineMillis : hasBody();
     }
 
     /** Returns whether the latest attempt's hand-out awaits a commit. Its lease does not expire meanwhile. */
@@ -436,12 +441,16 @@ public final class TaskRow extends DigestRow {
             putEntry(mutations, requireNonNull(timerKey), getTimerPointer());
         storedTimerKey = timerKey;
 
-        long expiresAtMillis =
-                isRetired() ? ArchivedKeys.toFinalExpiry(record.deadlineMillis) : Mutations.NEVER_EXPIRES;
+        long expiresAtMillis = isRetired() ? getRowExpiryMillis(record.deadlineMillis) : Mutations.NEVER_EXPIRES;
         TaskRecords.writeRecord(record, encoder.beginValue());
         storedBytes = encoder.putValue(mutations, encodeKey(), expiresAtMillis);
         if (isRetired()) storage.filters.recordRetiredTask(digest, expiresAtMillis);
         else storage.filters.recordUnretiredTask(record.keyRow);
+    }
+
+    /** The grace period is constant, so a task that reuses an expired task key never gives its row an earlier expiry. */
+    static long getRowExpiryMillis(long retentionEndMillis) {
+        return ArchivedKeys.toFinalExpiry(LongMath.saturatedAdd(retentionEndMillis, Context.TASK_KEY_GRACE_MILLIS));
     }
 
     private void putEntry(Mutations.Builder mutations, byte[] key, IndexEntry entry) {

@@ -1,0 +1,49 @@
+package io.fenceq.core.shard.request;
+
+import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.TASK_KEY_GRACE_MILLIS;
+
+import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.shard.Shard;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what the time since an enqueue was sent still allows. See journal/request-age.md. */
+final class EnqueueAge {
+    private EnqueueAge() {}
+
+    /** Returns a shard time that is no later than the client's first try, because shard time never runs fast. */
+    static long getFirstTryMillis(Shard shard, ShardCall call) {
+        return Math.max(0, shard.tenure.getShardTimeMillis() - call.getAgeMillis(getNowMillis(shard)));
+    }
+
+    /** Returns why this try must not start any more, or null if it may. A later try can succeed. */
+    static @Nullable String findTimeout(Shard shard, ShardCall call, long retentionMillis) {
+        long nowMillis = getNowMillis(shard);
+        long timeoutMillis = Integer.toUnsignedLong(call.timeoutMillis);
+        // The clocks of the gateway and the owner are each rounded down to a millisecond.
+        if (timeoutMillis != 0 && call.getDelayMillis(nowMillis) > timeoutMillis + 1)
+            return "the request did not start within timeoutMillis=" + timeoutMillis;
+        // A call's normal time at the brokers is subtracted from the limit instead.
+        long delayMillis = Math.max(call.transitMillis, call.getDelayMillis(nowMillis) - CALL_TIMEOUT_MILLIS);
+        long maxDelayMillis = Math.min(retentionMillis, TASK_KEY_GRACE_MILLIS) - CALL_TIMEOUT_MILLIS;
+        if (retentionMillis == QueueDefaults.RETAIN_FOREVER || delayMillis <= maxDelayMillis) return null;
+        return "the request may have been delayed by " + delayMillis
+                + " ms, which is too long for taskKeyRetentionMillis=" + retentionMillis;
+    }
+
+    /** Returns why the call must not create a task, or null if it may: the row of its own earlier task may be gone. */
+    static @Nullable String findExpiry(Shard shard, long firstTryMillis, long retentionMillis) {
+        long ageMillis = shard.tenure.getShardTimeMillis() - firstTryMillis;
+        if (retentionMillis == QueueDefaults.RETAIN_FOREVER
+                || ageMillis <= Math.max(retentionMillis, TASK_KEY_GRACE_MILLIS)) return null;
+        return "the call was first made over " + ageMillis + " ms ago, so its task may have been created and forgotten"
+                + " under taskKeyRetentionMillis=" + retentionMillis
+                + "; if it has not run, resume its ordering key and make a new call";
+    }
+
+    private static long getNowMillis(Shard shard) {
+        return shard.context.getNanos() / MILLISECOND;
+    }
+}

@@ -1,0 +1,133 @@
+package io.fenceq.core;
+
+import static io.fenceq.core.common.Context.TASK_KEY_GRACE_MILLIS;
+import static io.fenceq.protocol.v1.ErrorCode.TASK_KEY_CONFLICT;
+import static io.fenceq.protocol.v1.ErrorCode.TASK_NOT_FOUND;
+import static io.fenceq.protocol.v1.ErrorCode.UNAVAILABLE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.Response;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An enqueue is judged by the time of its first try, and is not applied after its timeout. */
+class RequestAgeTest {
+    private static final long RETENTION_MILLIS = 20_000;
+
+    private final SingleBroker broker = new SingleBroker();
+
+    @BeforeEach
+    void createQueue() {
+        broker.createQueue("q", "task_key_retention_millis: " + RETENTION_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"age_millis, 3000", "retry_age_millis, 3000", "age_millis, 280000"})
+    void callFromWithinTheRetentionIsADuplicateAfterIt(String ageField, long lateMillis) {
+        long taskId = enqueueTask("charge", "").getTaskId();
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS + lateMillis);
+        broker.restart();
+        // These load the filter of finished task keys, which must still have the expired one.
+        for (int index = 0; index < 70; index++) broker.enqueueTasks("q", "b", "other-" + index);
+        broker.drainTasks();
+        String order = "call_order {" + ageField + ": " + (lateMillis + 5_000) + "}";
+
+        EnqueueTaskResponse repeat = enqueueTask("charge", order);
+
+        assertTrue(repeat.getDuplicate());
+        assertEquals(taskId, repeat.getTaskId());
+        broker.assertFails(TASK_KEY_CONFLICT, formatEnqueue("charge", order).replace("payload of", "other"));
+        broker.assertFails(TASK_NOT_FOUND, "get_task {queue: 'q' task_key: 'charge'}");
+        assertEquals(List.of(), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "call_order {age_millis: 2000}"})
+    void callFromAfterTheRetentionCreatesATask(String order) {
+        for (int round = 0; round < 3; round++) {
+            assertFalse(enqueueTask("charge", order).getDuplicate());
+            assertEquals(List.of("charge"), broker.drainTasks());
+            broker.advanceMillis(RETENTION_MILLIS + 2_100);
+        }
+    }
+
+    @Test
+    void discardedTaskKeyStaysDiscardedForACallFromWithinTheRetention() {
+        String deduplication = "deduplication {id: 'id' window_millis: 1000} payload:";
+        String repeat = formatEnqueue("repeat", "%s").replace("payload:", deduplication);
+        broker.call(formatEnqueue("charge", "").replace("payload:", deduplication));
+        broker.call(repeat.formatted(""));
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS + 60_000);
+        broker.restart();
+
+        Response response = broker.call(repeat.formatted("call_order {age_millis: 65000}"));
+
+        assertEquals("charge", response.getEnqueueTask().getOriginal().getTaskKey());
+        assertFalse(broker.call(repeat.formatted("")).getEnqueueTask().getDuplicate());
+    }
+
+    @Test
+    void timeAtTheBrokerCountsTowardTheAge() {
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS - 500);
+        broker.setReadsFailing(true);
+        List<Response> responses = broker.submit(formatEnqueue("charge", ""));
+        broker.advanceMillis(1_500);
+        broker.setReadsFailing(false);
+
+        assertTrue(broker.await(responses).getEnqueueTask().getDuplicate());
+    }
+
+    @Test
+    void refusesACallWhoseOwnTaskMayBeForgotten() {
+        broker.createQueue("week", "");
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        long ageMillis = RETENTION_MILLIS + 2 * TASK_KEY_GRACE_MILLIS;
+        broker.advanceMillis(ageMillis);
+        String enqueue = formatEnqueue("other", "call_order {age_millis: " + ageMillis + "}");
+
+        broker.assertFails(UNAVAILABLE, enqueue);
+
+        assertFalse(
+                broker.call(enqueue.replace("'q'", "'week'")).getEnqueueTask().getDuplicate());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"enqueue_task {%s}", "enqueue_tasks {tasks {%s}}"})
+    void enqueueThatAwaitsItsShardIsNotAppliedAfterItsTimeout(String format) {
+        enqueueTask("first", "");
+        broker.restart();
+        broker.setReadsFailing(true);
+        String task = "queue: 'q' task_key: '%1$s' payload: 'payload of %1$s'";
+        List<Response> late = broker.submit("timeout_millis: 100 " + format.formatted(task.formatted("late")));
+        List<Response> timely = broker.submit("timeout_millis: 4000 " + format.formatted(task.formatted("timely")));
+        broker.advanceMillis(500);
+        broker.setReadsFailing(false);
+
+        String response = broker.await(late).toString();
+        broker.await(timely);
+
+        assertTrue(response.contains("UNAVAILABLE") && response.contains("timeoutMillis=100"), response);
+        assertEquals(List.of("first", "timely"), broker.drainTasks());
+    }
+
+    private EnqueueTaskResponse enqueueTask(String taskKey, String fields) {
+        return broker.call(formatEnqueue(taskKey, fields)).getEnqueueTask();
+    }
+
+    private static String formatEnqueue(String taskKey, String fields) {
+        return fields + " enqueue_task {queue: 'q' ordering_key: 'a' task_key: '" + taskKey + "' payload: 'payload of "
+                + taskKey + "'}";
+    }
+}

@@ -35,7 +35,16 @@ The seals need not be simultaneous: once all are in a cut, so is everything that
 
 ## Not done
 
-A standby cannot pass a gap, because a new base does not say which rows were deleted meanwhile. It also applies every later base, since a segment does not tell pages from commits.
+A standby applies every later base, since a segment does not tell pages from commits.
+
+## Why a standby cannot pass a gap
+
+A new base does not say which rows were deleted during the gap, so the standby would have to remove its own rows first. The store's contract rules that out for the archived tables, which hold the task keys:
+they cannot be scanned, and an expiring row must not be deleted. If `store recover` caused the gap, the standby has task keys that the source has lost, and would confirm their replay as duplicates.
+The only way to empty a shard is a new slot, which a database does not have. That would copy every row again, as a new standby does, but without a cut to promote meanwhile.
+So the remedy is a new standby beside the old one, and the work went into [avoiding gaps](bugs/backup/gap-from-lost-hold.md).
+
+`backup switchover` refuses only a gap that appears while it runs, because it cannot see where the standbys are. After an earlier gap, a new standby still reaches the final cut without a loss.
 
 ## The cluster ID after a switchover
 

@@ -161,12 +161,26 @@ final class Standby {
 
     private void readRecords() throws IOException, InterruptedException {
         recordsByShard.clear();
+        boolean hasFinishedShard = false;
         for (Optional<FormatRecord> row : tenures.readFormats()) {
             FormatRecord format = row.orElse(FormatRecord.getDefaultInstance());
             StandbyRecord.Builder record = format.getStandby().toBuilder();
             // An interrupted promotion has finished this shard.
-            if (!RestoredRows.isUnfinished(format)) record.setSourceFormat(format);
+            if (!RestoredRows.isUnfinished(format)) {
+                record.setSourceFormat(format);
+                hasFinishedShard = true;
+            }
             recordsByShard.add(record);
+        }
+        // A promotion finishes no shard until shard 0 has recorded that all segments are applied.
+        if (hasFinishedShard
+                && exists()
+                && (getProgress().getPromotedCutNumber() == 0
+                        || getProgress().getFinishedNumber() < getProgress().getPromotedCutNumber())) {
+            throw new IOException(
+                    "this standby has been promoted, but shard 0 has returned to a time before that, so the backup would"
+                            + " overwrite the newer rows of other shards; nothing was changed. Recover replica set 0 from a later copy or from"
+                            + " empty disks, or restore a backup of the promoted cluster into a new store");
         }
     }
 

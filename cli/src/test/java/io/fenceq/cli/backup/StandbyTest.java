@@ -303,6 +303,25 @@ final class StandbyTest {
     }
 
     @Test
+    void overwritesNoPromotedShardAfterShard0HasReturnedToAnEarlierCopy() throws Exception {
+        writeCuts(1);
+        assertTrue(startStandby().applyNextCut());
+        var earlierFormat = new Mutations.Builder();
+        RestoredRows.putFormat(
+                earlierFormat, new ShardTenures(writer).readFormats().get(0).orElseThrow());
+        writeCuts(2);
+        promoteStandby(null, true);
+        var recovery = new ShardTenures(writer);
+        recovery.acquireShards();
+        recovery.applyOperations(List.of(recovery.createCommit(0, 0, earlierFormat.build())));
+        LeaseRecord lease = targetShards.get(1).getLease();
+
+        assertFails("has been promoted", () -> promoteStandby(null, true));
+        assertFails("has been promoted", this::startStandby);
+        assertEquals(lease, targetShards.get(1).getLease());
+    }
+
+    @Test
     void followsASourceThroughARestoreIntoIt() throws Exception {
         writeCuts(1);
         StandbyFollower standby = startStandby();

@@ -137,7 +137,7 @@ final class CommitWriter {
         session.executeQuery(
                 SWAP_LEASES,
                 row -> swapped.add(pending.remove(row.getInt(1))),
-                Columns.toParameters(expected, leases, commits, witness.startCommit()));
+                Columns.toParameters(expected, leases, commits, witness.startCommit(session)));
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.

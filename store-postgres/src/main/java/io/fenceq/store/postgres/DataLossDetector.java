@@ -41,19 +41,20 @@ final class DataLossDetector implements Session.Check {
         return witness;
     }
 
-    /** A server cannot lose a commit without closing its sessions, so only a new session needs this check. */
+    /** A server cannot lose a commit without closing its sessions, so only a new session needs this check. See also {@link Witness#bindSession}. */
     @Override
     public void checkNewSession(Session session) throws SQLException {
         // The refusal follows the commit, which keeps the evidence for other clients.
         List<SQLException> refusals = new ArrayList<>();
+        Witness.Commit ownCommit = witness.getLastCommit();
         session.runInTransaction(() -> {
             ServerStart.lockVerification(session);
-            SQLException refusal = verifyDatabase(session);
+            SQLException refusal = verifyDatabase(session, ownCommit);
             if (refusal != null) refusals.add(refusal);
         });
         if (!refusals.isEmpty()) throw refusals.get(0);
         Witness.Run run = readRun(session);
-        witness.setRun(run);
+        witness.bindSession(session, run, ownCommit);
         witness.saveLastCommit();
         acceptedRun = run;
     }
@@ -65,13 +66,12 @@ final class DataLossDetector implements Session.Check {
     }
 
     /** Returns the reason for which the session must not open, if any. */
-    private @Nullable SQLException verifyDatabase(Session session) throws SQLException {
+    private @Nullable SQLException verifyDatabase(Session session, Witness.Commit ownCommit) throws SQLException {
         long recoveryMicros = readRun(session).recoveryMicros();
         Witness.Run previousRun = acceptedRun;
         if (previousRun != null && previousRun.recoveryMicros() < recoveryMicros)
             return Schema.createRefusal("the database has been recovered; restart this broker");
 
-        Witness.Commit ownCommit = witness.getLastCommit();
         List<Witness.Commit> commits = new ArrayList<>(List.of(ownCommit));
         List<Witness.Commit> commitsOfRecoveredCopies = new ArrayList<>();
         for (Witness.Commit commit : files == null ? List.<Witness.Commit>of() : files.readCommits()) {

@@ -2,6 +2,7 @@ package io.fenceq.store.postgres;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.store.StoreLayout;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -61,6 +62,8 @@ final class Session implements AutoCloseable {
     }
 
     private final Connection connection;
+    private Witness.Run run = Witness.Run.UNKNOWN;
+    private Action precondition = () -> {};
 
     private Session(Connection connection) {
         this.connection = connection;
@@ -72,7 +75,8 @@ final class Session implements AutoCloseable {
 
     /** Connects, and refuses a database that is unsafe or does not hold the cluster of {@code layout}. */
     static Session open(DatabaseUrl url, StoreLayout layout, Check check) throws SQLException {
-        return new Session(url.openConnection(connection -> {
+        List<Session> checkedSessions = new ArrayList<>();
+        var unused = url.openConnection(connection -> {
             configureConnection(connection);
             if (!Schema.checkDatabase(connection).equals(layout)) {
                 throw Schema.createRefusal("the database now holds another cluster; restart this broker to join it");
@@ -80,7 +84,9 @@ final class Session implements AutoCloseable {
             Session session = new Session(connection);
             session.executeQuery(TERMINATE_STALLED_SESSIONS, row -> {});
             check.checkNewSession(session);
-        }));
+            checkedSessions.add(session);
+        });
+        return Iterables.getOnlyElement(checkedSessions);
     }
 
     /** Connects without looking for lost commits, and refuses a URL with two primaries. */
@@ -121,6 +127,16 @@ final class Session implements AutoCloseable {
         connection.clearWarnings();
     }
 
+    /** {@code newPrecondition} precedes each further statement, and throws if this session must no longer be used. */
+    void bindToRun(Witness.Run serverRun, Action newPrecondition) {
+        run = serverRun;
+        precondition = newPrecondition;
+    }
+
+    Witness.Run getRun() {
+        return run;
+    }
+
     /** For a session whose writes need not survive a crash. */
     void disableSynchronousCommit() throws SQLException {
         executeQuery("SELECT set_config('synchronous_commit', 'off', false)", row -> {});
@@ -128,6 +144,7 @@ final class Session implements AutoCloseable {
 
     /** Runs one statement, which commits by itself outside {@link #runInTransaction}. */
     void executeQuery(String sql, RowHandler handler, @Nullable Object... parameters) throws SQLException {
+        precondition.run();
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int i = 0; i < parameters.length; i++) statement.setObject(i + 1, parameters[i]);
             try (ResultSet rows = statement.executeQuery()) {

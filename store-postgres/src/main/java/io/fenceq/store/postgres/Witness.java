@@ -36,15 +36,16 @@ final class Witness {
      * @param recoveryMicros identifies the database's last {@link PostgresRecovery}, or is 0
      * @param verificationMicros identifies its last verified {@link ServerStart}, in all later copies too
      */
-    record Run(long recoveryMicros, long verificationMicros) {}
+    record Run(long recoveryMicros, long verificationMicros) {
+        static final Run UNKNOWN = new Run(0, 0);
+    }
 
     /** {@code number} is 0 for a client without a commit. */
     record Commit(long witnessId, long number, Run run) {}
 
     private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     private final @Nullable WitnessFiles files;
-    private volatile Run run = new Run(0, 0);
-    private volatile Commit lastCommit = new Commit(id, 0, run);
+    private volatile Commit lastCommit = new Commit(id, 0, Run.UNKNOWN);
     // The writer's thread only.
     private Commit sentCommit = lastCommit;
 
@@ -62,14 +63,23 @@ final class Witness {
         return missingCommits;
     }
 
-    /** Call for each new session. Thread safe. */
-    void setRun(Run currentRun) {
-        run = currentRun;
+    /**
+     * Invariant: the server of each statement has every commit that this client confirmed before it. Otherwise a former primary,
+     * which can keep its sessions, would show commits that the current one lacks. Thread safe.
+     *
+     * @param foundCommit the last commit that {@code session} has found
+     */
+    void bindSession(Session session, Run run, Commit foundCommit) {
+        session.bindToRun(run, () -> {
+            Commit commit = lastCommit;
+            if (commit.number() > foundCommit.number() && !commit.run().equals(run))
+                throw new SQLException("this broker has since committed on another server");
+        });
     }
 
-    /** Returns the parameters of the next {@link #RECORD_COMMIT}. */
-    Columns startCommit() {
-        sentCommit = new Commit(id, sentCommit.number() + 1, run);
+    /** Returns the parameters of the next {@link #RECORD_COMMIT} in {@code session}. */
+    Columns startCommit(Session session) {
+        sentCommit = new Commit(id, sentCommit.number() + 1, session.getRun());
         return toColumns(List.of(sentCommit));
     }
 

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
@@ -223,6 +225,33 @@ class DataLossDetectorTest {
         standby.restart();
 
         assertEquals(new WriteResult.Committed(3), store.write(createCommit(3, "after restart")));
+    }
+
+    /** As after a change of the primary's address, the former primary accepts no new session, and keeps its old ones. */
+    @Test
+    void readsNothingFromFormerPrimaryAfterCommitOnPromotedStandby() throws Exception {
+        setSynchronousStandby("first");
+        store.write(WriteOperation.createLeaseProbe(0));
+        standby.promote();
+        standby.changeSetting("synchronous_standby_names", "");
+        try (Connection connection = primary.openConnection("postgres");
+                Connection otherDatabase = primary.openConnection("template1");
+                Statement statement = connection.createStatement()) {
+            otherDatabase
+                    .createStatement()
+                    .execute("SET synchronous_commit = local; ALTER DATABASE postgres ALLOW_CONNECTIONS false");
+            // Stands for commits that were never replicated or confirmed.
+            statement.execute("""
+                    SET synchronous_commit = local; UPDATE fenceq.checkpoints SET sequence = 100;
+                    UPDATE fenceq.leases SET last_sequence = 100""");
+
+            long epoch = assertTakesOverAndCommits(store, 2);
+
+            for (int index = 0; index < 10; index++) {
+                ReadResult result = store.read(new ReadOperation.Get(0, epoch, 2, List.of(new byte[] {1})));
+                assertEquals(2, ((ReadResult.Values) result).sequence());
+            }
+        }
     }
 
     @Test

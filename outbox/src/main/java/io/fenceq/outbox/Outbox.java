@@ -18,7 +18,6 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -150,7 +149,7 @@ public final class Outbox {
     }
 
     /** Sets two array parameters: the ordering keys and the task keys. */
-    static void setKeyParameters(PreparedStatement statement, int firstIndex, Collection<EnqueueTaskRequest> rows)
+    static void setKeyParameters(PreparedStatement statement, int firstIndex, List<EnqueueTaskRequest> rows)
             throws SQLException {
         statement.setObject(
                 firstIndex,

@@ -7,16 +7,19 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.client.ClientOptions;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.TaskRequest;
+import io.fenceq.outbox.RelaySession.Content;
 import io.fenceq.outbox.RelaySession.Row;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.sql.DataSource;
 import org.slf4j.Logger;
@@ -31,7 +34,11 @@ import org.slf4j.LoggerFactory;
  * the batch, and the task keys remove the duplicates after a crash or from a replaced relay.
  *
  * <p>A result is recorded only on the connection that read its row: after a failover, the database can have given that row's ID to
- * another task. See journal/outbox.md.
+ * another task.
+ *
+ * <p>A refused row is locked while it is retried, so an operator's correction or deletion either precedes that try or follows its
+ * result. Those tries have a short timeout, because the locks' transaction also delays the commit of all other results. See
+ * journal/outbox.md.
  */
 public final class OutboxRelay implements AutoCloseable {
     /** The default retention of task keys, beyond which a replay could create a task again. */
@@ -41,6 +48,9 @@ public final class OutboxRelay implements AutoCloseable {
     private static final int MAX_EXPIRED_ROWS = 5_000;
     private static final long POLL_INTERVAL_MILLIS = 20;
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+    /** The timeout of a refused row's retry, and the time for which a transaction begins further ones. */
+    private static final Duration LOCKED_TRY_TIMEOUT = Duration.ofSeconds(1);
+
     private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
     /** Precedes every relay key. */
@@ -48,19 +58,22 @@ public final class OutboxRelay implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(OutboxRelay.class);
 
-    private record Enqueue(Row row, EnqueueTaskRequest request, CompletableFuture<?> result) {}
+    private record Enqueue(Content content, CompletableFuture<?> result) {}
 
-    private record Batch(RelaySession session, String relayKey, List<Enqueue> enqueues) {}
+    private record Batch(RelaySession session, Row firstRow, List<Enqueue> enqueues) {}
 
     private final DataSource dataSource;
     private final Duration retention;
     private final FenceqClient client;
+    private final FenceqClient lockedRowClient;
     private final Thread thread = new Thread(this::runUntilClosed, "fenceq-outbox-relay");
     private final BlockingQueue<Batch> finishedBatches = new LinkedBlockingQueue<>();
-    private volatile boolean isClosed;
+    private final CountDownLatch closeSignal = new CountDownLatch(1);
 
     // The relay's thread only.
     private final RelayWindows windows = new RelayWindows();
+    private int lockedBatchCount;
+    private long lockDeadlineNanos;
     private String cursor = FIRST_CURSOR;
     private long nextExpiryNanos = System.nanoTime();
     private long nextWarningNanos = System.nanoTime();
@@ -69,6 +82,7 @@ public final class OutboxRelay implements AutoCloseable {
         this.dataSource = dataSource;
         this.retention = retention;
         client = FenceqClient.connect(options);
+        lockedRowClient = FenceqClient.connect(options.withCallTimeout(LOCKED_TRY_TIMEOUT));
     }
 
     /** Starts a relay with the {@link #DEFAULT_RETENTION}. */
@@ -94,43 +108,46 @@ public final class OutboxRelay implements AutoCloseable {
         return relay;
     }
 
-    /** Stops after the current statement. The next relay repeats the enqueues that were in flight. */
+    /** Sends no further row, and records the results of those in flight, which can take the client's call timeout. */
     @Override
     public void close() {
-        isClosed = true;
-        thread.interrupt();
+        closeSignal.countDown();
         Uninterruptibles.joinUninterruptibly(thread);
         client.close();
+        lockedRowClient.close();
     }
 
     private void runUntilClosed() {
-        try {
-            while (!isClosed) {
-                try (var session = new RelaySession(dataSource)) {
-                    while (!session.tryLock()) Thread.sleep(RETRY_INTERVAL.toMillis());
-                    while (!isClosed) runStep(session);
-                } catch (SQLException | RuntimeException e) {
-                    if (isClosed) return;
-                    LOG.warn("The outbox relay has failed, and reconnects", e);
-                    Thread.sleep(RETRY_INTERVAL.toMillis());
+        do {
+            try (var session = new RelaySession(dataSource)) {
+                while (!session.tryLock()) {
+                    if (waitForClose()) return;
                 }
+                while (closeSignal.getCount() > 0) runStep(session, sendPage(session));
+                while (!windows.isEmpty()) runStep(session, /* hasMoreRows= */ false);
+            } catch (SQLException | InterruptedException | RuntimeException e) {
+                LOG.warn("The outbox relay has failed, and reconnects unless it is closed", e);
             }
-        } catch (InterruptedException closed) {
-            // The thread ends.
-        }
+        } while (!waitForClose());
     }
 
-    private void runStep(RelaySession session) throws SQLException, InterruptedException {
-        boolean hasMoreRows = sendPage(session);
+    private boolean waitForClose() {
+        return Uninterruptibles.awaitUninterruptibly(closeSignal, RETRY_INTERVAL);
+    }
+
+    private void runStep(RelaySession session, boolean hasMoreRows) throws SQLException, InterruptedException {
+        Batch firstBatch = finishedBatches.poll(hasMoreRows ? 0 : POLL_INTERVAL_MILLIS, MILLISECONDS);
+        if (firstBatch != null) {
+            List<Batch> batches = new ArrayList<>(List.of(firstBatch));
+            finishedBatches.drainTo(batches);
+            recordResults(session, batches);
+        }
+        if (lockedBatchCount > 0) return;
+        session.unlockRows();
+        // Within a transaction, this would keep keys locked that the application needs.
         if (System.nanoTime() - nextExpiryNanos >= 0
                 && session.deleteExpiredRows(retention, MAX_EXPIRED_ROWS) < MAX_EXPIRED_ROWS)
             nextExpiryNanos = System.nanoTime() + EXPIRY_INTERVAL.toNanos();
-
-        Batch firstBatch = finishedBatches.poll(hasMoreRows ? 0 : POLL_INTERVAL_MILLIS, MILLISECONDS);
-        if (firstBatch == null) return;
-        List<Batch> batches = new ArrayList<>(List.of(firstBatch));
-        finishedBatches.drainTo(batches);
-        recordResults(session, batches);
     }
 
     /** Sends a batch for each key of the next page. Returns whether a further page can be sent at once. */
@@ -138,6 +155,8 @@ public final class OutboxRelay implements AutoCloseable {
         windows.reclassifyOverdueBatches();
         if (windows.isFull(/* isRetry= */ false)) return false;
         List<Row> page = session.readPage(cursor);
+        if (!session.hasLockedRows()) lockDeadlineNanos = System.nanoTime() + LOCKED_TRY_TIMEOUT.toNanos();
+        boolean canLockRows = System.nanoTime() - lockDeadlineNanos < 0;
         Map<String, List<Row>> rowsByKey = new LinkedHashMap<>();
         for (Row row : page)
             rowsByKey.computeIfAbsent(row.relayKey(), key -> new ArrayList<>()).add(row);
@@ -151,6 +170,7 @@ public final class OutboxRelay implements AutoCloseable {
             cursor = rows.get(0).relayKey();
             boolean isRetry = rows.get(0).hasFailed();
             if (windows.containsKey(cursor) || rows.get(0).isDelayed() || windows.isFull(isRetry)) continue;
+            if (rows.get(0).wasRefused() && !canLockRows) continue;
             List<Row> batch = selectBatch(rows);
             batches.add(batch);
             windows.addBatch(
@@ -166,15 +186,18 @@ public final class OutboxRelay implements AutoCloseable {
     }
 
     private void sendBatches(RelaySession session, List<List<Row>> batches) throws SQLException {
-        Map<Long, EnqueueTaskRequest> requestsById;
+        List<Row> rows = batches.stream().flatMap(List::stream).toList();
+        Map<Long, Content> contentsById = new HashMap<>();
         try {
-            requestsById =
-                    session.readRequests(batches.stream().flatMap(List::stream).toList());
+            contentsById.putAll(session.readContents(
+                    rows.stream().filter(row -> !row.wasRefused()).toList()));
+            contentsById.putAll(
+                    session.lockContents(rows.stream().filter(Row::wasRefused).toList()));
         } catch (SQLException | RuntimeException e) {
             batches.forEach(batch -> windows.removeBatch(batch.get(0).relayKey()));
             throw e;
         }
-        for (List<Row> batch : batches) sendBatch(session, batch, requestsById);
+        for (List<Row> batch : batches) sendBatch(session, batch, contentsById);
     }
 
     /** A refused row can fail its whole batch, so each row that has failed is sent alone. */
@@ -189,16 +212,24 @@ public final class OutboxRelay implements AutoCloseable {
         return rows.subList(0, rowCount);
     }
 
-    private void sendBatch(RelaySession session, List<Row> rows, Map<Long, EnqueueTaskRequest> requestsById) {
+    private FenceqClient selectClient(Row firstRow) {
+        return firstRow.wasRefused() ? lockedRowClient : client;
+    }
+
+    private void sendBatch(RelaySession session, List<Row> rows, Map<Long, Content> contentsById) {
+        Row firstRow = rows.get(0);
         List<Enqueue> enqueues = new ArrayList<>();
         for (Row row : rows) {
-            EnqueueTaskRequest request = requestsById.get(row.id());
-            // An operator has deleted the row.
-            if (request == null) continue;
+            Content content = contentsById.get(row.id());
+            // An operator has deleted the row, or has locked a failed one, which is alone in its batch.
+            if (content == null) continue;
+            EnqueueTaskRequest request = content.request();
             enqueues.add(new Enqueue(
-                    row, request, client.enqueueTaskAsync(request.getQueue(), TaskRequest.fromProto(request))));
+                    content,
+                    selectClient(firstRow).enqueueTaskAsync(request.getQueue(), TaskRequest.fromProto(request))));
         }
-        var batch = new Batch(session, rows.get(0).relayKey(), enqueues);
+        if (firstRow.wasRefused()) lockedBatchCount++;
+        var batch = new Batch(session, firstRow, enqueues);
         var unused = CompletableFuture.allOf(
                         enqueues.stream().map(Enqueue::result).toArray(CompletableFuture<?>[]::new))
                 .whenComplete((result, failure) -> finishedBatches.add(batch));
@@ -206,23 +237,24 @@ public final class OutboxRelay implements AutoCloseable {
 
     /** Releases the keys first. The rows whose results are not recorded are sent again. */
     private void recordResults(RelaySession session, List<Batch> batches) throws SQLException {
-        Map<Long, EnqueueTaskRequest> confirmedRequestsById = new LinkedHashMap<>();
+        List<Content> confirmedContents = new ArrayList<>();
         Map<Long, String> errorsByRowId = new LinkedHashMap<>();
         for (Batch batch : batches) {
-            windows.removeBatch(batch.relayKey());
+            windows.removeBatch(batch.firstRow().relayKey());
+            if (batch.firstRow().wasRefused()) lockedBatchCount--;
             for (Enqueue enqueue : batch.enqueues()) {
+                EnqueueTaskRequest request = enqueue.content().request();
                 Throwable failure =
                         enqueue.result().handle((result, cause) -> cause).join();
                 // The table keeps the order. A suspension would outlast a row that an operator corrects or deletes.
-                if (failure != null && enqueue.request().hasOrderingKey())
-                    client.resumeOrderingKey(
-                            enqueue.request().getQueue(), enqueue.request().getOrderingKey());
+                if (failure != null && request.hasOrderingKey())
+                    selectClient(batch.firstRow()).resumeOrderingKey(request.getQueue(), request.getOrderingKey());
                 if (batch.session() != session) continue;
-                if (failure == null) confirmedRequestsById.put(enqueue.row().id(), enqueue.request());
-                else errorsByRowId.put(enqueue.row().id(), failure.toString());
+                if (failure == null) confirmedContents.add(enqueue.content());
+                else errorsByRowId.put(enqueue.content().rowId(), failure.toString());
             }
         }
-        session.recordConfirmations(confirmedRequestsById);
+        session.recordConfirmations(confirmedContents);
         session.recordFailures(errorsByRowId);
         if (errorsByRowId.isEmpty() || System.nanoTime() - nextWarningNanos < 0) return;
         nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();

@@ -29,7 +29,7 @@ final class RelaySession implements AutoCloseable {
     private static final String SETTINGS = """
             SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_sort = off; SET jit = off;
             SET default_transaction_isolation = 'read committed'; SET synchronous_commit = off;
-            SET idle_session_timeout = %1$s; SET tcp_user_timeout = %1$s""".formatted(TIMEOUT_MILLIS);
+            SET idle_session_timeout = %1$s; SET idle_in_transaction_session_timeout = %1$s; SET tcp_user_timeout = %1$s""".formatted(TIMEOUT_MILLIS);
 
     /** No timeout of the server applies to a relay that stalls within a statement while its connection stays intact. */
     private static final String TERMINATE_STALLED_RELAY = """
@@ -41,30 +41,35 @@ final class RelaySession implements AutoCloseable {
 
     /** There is no watermark of IDs, which would skip a row whose transaction commits after one with a higher ID. */
     private static final String READ_PAGE = """
-            SELECT id, relay_key, octet_length(payload) + octet_length(options), failure_count > 0, retry_at > now()
+            SELECT id, relay_key, octet_length(payload) + octet_length(options), failure_count > 0,
+              retry_at > statement_timestamp(), last_error LIKE '%%OUTCOME_UNKNOWN:%%'
             FROM fenceq_outbox WHERE relay_key > ? ORDER BY relay_key, id LIMIT %s""".formatted(PAGE_ROWS);
 
     private static final String READ_REQUESTS =
-            "SELECT id, queue, ordering_key, task_key, payload, options FROM fenceq_outbox WHERE id = ANY (?)";
+            "SELECT id, xmin::text, queue, ordering_key, task_key, payload, options FROM fenceq_outbox WHERE id = ANY (?)";
 
     /**
-     * A row counts as confirmed only while it is the task that was sent. A row that an operator has locked is skipped, here and
+     * A row counts as confirmed only while it is the version and the task that was sent. A row that an operator has locked is skipped, here and
      * for a failure, and so is sent again.
      */
     private static final String RECORD_CONFIRMATIONS = """
             WITH relayed AS (
               DELETE FROM fenceq_outbox WHERE ctid = ANY (ARRAY(
-                SELECT o.ctid FROM unnest(?::bigint[], ?::text[], ?::text[], ?::text[]) sent(id, queue, ordering_key, task_key),
-                  LATERAL (SELECT ctid FROM fenceq_outbox WHERE id = sent.id
+                SELECT o.ctid FROM unnest(?::bigint[], ?::text[], ?::text[], ?::text[], ?::text[])
+                  sent(id, version, queue, ordering_key, task_key),
+                  LATERAL (SELECT ctid FROM fenceq_outbox WHERE id = sent.id AND xmin::text = sent.version
                     AND (queue, ordering_key, task_key) IS NOT DISTINCT FROM (sent.queue, sent.ordering_key, sent.task_key)
                     FOR UPDATE SKIP LOCKED) o))
               RETURNING *)
-            INSERT INTO fenceq_outbox_relayed SELECT now(), id, queue, ordering_key, task_key, payload, options FROM relayed""";
+            INSERT INTO fenceq_outbox_relayed
+            SELECT statement_timestamp(), id, queue, ordering_key, task_key, payload, options FROM relayed""";
 
-    /** The delay doubles from 0.1 s to 6.4 s. */
+    /** The delay doubles from 0.1 s to 6.4 s. No later error shows that an earlier try was not applied. */
     private static final String RECORD_FAILURES = """
-            UPDATE fenceq_outbox o SET failure_count = failure_count + 1, last_error = f.error,
-              retry_at = now() + interval '0.1 s' * (1 << least(failure_count, 6))
+            UPDATE fenceq_outbox o SET failure_count = failure_count + 1,
+              last_error = f.error || CASE WHEN o.last_error LIKE '%OUTCOME_UNKNOWN%' AND f.error NOT LIKE '%OUTCOME_UNKNOWN%'
+                THEN '; an earlier try ended with OUTCOME_UNKNOWN' ELSE '' END,
+              retry_at = statement_timestamp() + interval '0.1 s' * (1 << least(failure_count, 6))
             FROM unnest(?::bigint[], ?::text[]) f(id, error)
             WHERE o.id = (SELECT id FROM fenceq_outbox WHERE id = f.id FOR UPDATE SKIP LOCKED)""";
 
@@ -84,8 +89,20 @@ final class RelaySession implements AutoCloseable {
             )
             SELECT count(*) FROM expired""";
 
-    /** A row without its content. */
-    record Row(long id, String relayKey, int byteCount, boolean hasFailed, boolean isDelayed) {}
+    /**
+     * A row without its content.
+     *
+     * @param isInDoubt whether its latest try had an unknown outcome
+     */
+    record Row(long id, String relayKey, int byteCount, boolean hasFailed, boolean isDelayed, boolean isInDoubt) {
+        /** An operator may assume that such a row is not enqueued, and correct or delete it. */
+        boolean wasRefused() {
+            return hasFailed && !isInDoubt;
+        }
+    }
+
+    /** {@code version} changes with each update of the row. */
+    record Content(long rowId, String version, EnqueueTaskRequest request) {}
 
     private final Connection connection;
 
@@ -122,35 +139,64 @@ final class RelaySession implements AutoCloseable {
             try (ResultSet row = query.executeQuery()) {
                 while (row.next()) {
                     rows.add(new Row(
-                            row.getLong(1), row.getString(2), row.getInt(3), row.getBoolean(4), row.getBoolean(5)));
+                            row.getLong(1),
+                            row.getString(2),
+                            row.getInt(3),
+                            row.getBoolean(4),
+                            row.getBoolean(5),
+                            row.getBoolean(6)));
                 }
             }
         }
         return rows;
     }
 
-    /** Returns the requests by row ID, without those of rows that have been deleted. */
-    Map<Long, EnqueueTaskRequest> readRequests(List<Row> rows) throws SQLException {
-        Map<Long, EnqueueTaskRequest> requestsById = new HashMap<>();
-        try (PreparedStatement query = connection.prepareStatement(READ_REQUESTS)) {
-            query.setObject(1, rows.stream().mapToLong(Row::id).toArray());
-            try (ResultSet row = query.executeQuery()) {
-                while (row.next()) requestsById.put(row.getLong("id"), decodeRequest(row));
-            }
-        }
-        return requestsById;
+    /** Returns the contents by row ID, without those of rows that have been deleted. */
+    Map<Long, Content> readContents(List<Row> rows) throws SQLException {
+        return queryContents(READ_REQUESTS, rows);
     }
 
-    void recordConfirmations(Map<Long, EnqueueTaskRequest> requestsById) throws SQLException {
-        if (requestsById.isEmpty()) return;
+    /** Like {@link #readContents}, but omits locked rows, and locks the others until {@link #unlockRows}. */
+    Map<Long, Content> lockContents(List<Row> rows) throws SQLException {
+        if (rows.isEmpty()) return Map.of();
+        connection.setAutoCommit(false);
+        return queryContents(READ_REQUESTS + " FOR UPDATE SKIP LOCKED", rows);
+    }
+
+    boolean hasLockedRows() throws SQLException {
+        return !connection.getAutoCommit();
+    }
+
+    /** Commits the statements since the first call of {@link #lockContents}. */
+    void unlockRows() throws SQLException {
+        connection.setAutoCommit(true);
+    }
+
+    private Map<Long, Content> queryContents(String sql, List<Row> rows) throws SQLException {
+        Map<Long, Content> contentsById = new HashMap<>();
+        if (rows.isEmpty()) return contentsById;
+        try (PreparedStatement query = connection.prepareStatement(sql)) {
+            query.setObject(1, rows.stream().mapToLong(Row::id).toArray());
+            try (ResultSet row = query.executeQuery()) {
+                while (row.next()) {
+                    var content = new Content(row.getLong("id"), row.getString("xmin"), decodeRequest(row));
+                    contentsById.put(content.rowId(), content);
+                }
+            }
+        }
+        return contentsById;
+    }
+
+    void recordConfirmations(List<Content> contents) throws SQLException {
+        if (contents.isEmpty()) return;
+        List<EnqueueTaskRequest> requests =
+                contents.stream().map(Content::request).toList();
         try (PreparedStatement move = connection.prepareStatement(RECORD_CONFIRMATIONS)) {
-            move.setObject(1, requestsById.keySet().toArray(Long[]::new));
+            move.setObject(1, contents.stream().mapToLong(Content::rowId).toArray());
+            move.setObject(2, contents.stream().map(Content::version).toArray(String[]::new));
             move.setObject(
-                    2,
-                    requestsById.values().stream()
-                            .map(EnqueueTaskRequest::getQueue)
-                            .toArray(String[]::new));
-            Outbox.setKeyParameters(move, 3, requestsById.values());
+                    3, requests.stream().map(EnqueueTaskRequest::getQueue).toArray(String[]::new));
+            Outbox.setKeyParameters(move, 4, requests);
             move.executeUpdate();
         }
     }

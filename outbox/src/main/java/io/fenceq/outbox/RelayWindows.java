@@ -22,6 +22,10 @@ final class RelayWindows {
     private final Window firstTries = new Window();
     private final Window retries = new Window();
 
+    boolean isEmpty() {
+        return firstTries.reservationsByKey.isEmpty() && retries.reservationsByKey.isEmpty();
+    }
+
     boolean containsKey(String relayKey) {
         return firstTries.reservationsByKey.containsKey(relayKey) || retries.reservationsByKey.containsKey(relayKey);
     }

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -132,7 +133,7 @@ class OutboxTest {
 
     /** The update has the effect of a failover to a standby that lacks the first transaction, and so reuses its row ID. */
     @ParameterizedTest
-    @CsvSource({"true, refund", "false, refund", "true, lost"})
+    @CsvSource({"true, refund", "false, refund", "true, lost", "false, lost"})
     void confirmsNoRowByResultOfEarlierRowWithItsId(boolean closesConnection, String taskKey) throws Exception {
         Outbox.addTask(connection, queue, createTask("account-1", "lost").withPredecessor(queue, "charge"));
         Outbox.addTask(connection, queue, createTask("account-2", "other"));
@@ -177,6 +178,63 @@ class OutboxTest {
         } finally {
             // Ends the retries, for which the relay's close would wait.
             client.getAdmin().deleteQueue(refundQueue);
+        }
+    }
+
+    @Test
+    void enqueuesNoEarlierVersionOfRefusedRowThatOperatorHasChanged() throws Exception {
+        for (String name : List.of("deleted", "corrected"))
+            Outbox.addTask(connection, queue, createTask(name, name).withPredecessor(queue, "charge-" + name));
+        executeSql("UPDATE fenceq_outbox SET failure_count = 6, last_error = 'PREDECESSOR_MISSING: an earlier try'");
+        Outbox.addTask(connection, queue, createTask("other", "other"));
+        startRelay();
+        assertEquals(List.of("other"), receiveTaskKeys(1));
+
+        executeSql("""
+                DELETE FROM fenceq_outbox WHERE task_key = 'deleted';
+                UPDATE fenceq_outbox SET payload = 'new', retry_at = NULL WHERE task_key = 'corrected'""");
+        for (String name : List.of("deleted", "corrected"))
+            client.enqueueTask(queue, createTask(name, "charge-" + name));
+
+        postgres.waitUntilTrue(IS_DRAINED);
+        stopRelays();
+        assertEquals(Set.of("charge-deleted", "charge-corrected", "corrected"), Set.copyOf(listTaskKeys()));
+        assertTrue(client.enqueueTask(queue, TaskRequest.of("corrected", "new").withOrderingKey("corrected"))
+                .getDuplicate());
+    }
+
+    @Test
+    void keepsUnknownOutcomeInErrorOfLaterTries() throws Exception {
+        Outbox.addTask(connection, "mistyped", createTask("account-1", "charge"));
+        executeSql("UPDATE fenceq_outbox SET failure_count = 1, last_error = 'OUTCOME_UNKNOWN: no response'");
+        startRelay();
+
+        postgres.waitUntilTrue("SELECT failure_count > 2 FROM fenceq_outbox");
+        stopRelays();
+        try (var statement = connection.createStatement();
+                var row = statement.executeQuery("SELECT last_error FROM fenceq_outbox")) {
+            assertTrue(row.next());
+            assertTrue(row.getString(1).matches(".*QUEUE_NOT_FOUND.*OUTCOME_UNKNOWN"), row.getString(1));
+        }
+    }
+
+    /** A next relay that starts after the task keys' retention would otherwise create those tasks again. */
+    @Test
+    void recordsEveryEnqueuedRowBeforeCloseReturns() throws Exception {
+        Outbox.addTasks(
+                connection,
+                queue,
+                IntStream.range(0, 10_000)
+                        .mapToObj(index -> createTask("account-" + index, "payout-" + index))
+                        .toList());
+        startRelay();
+        postgres.waitUntilTrue("SELECT count(*) > 0 FROM fenceq_outbox_relayed");
+        stopRelays();
+
+        try (var statement = connection.createStatement();
+                var row = statement.executeQuery("SELECT count(*) FROM fenceq_outbox_relayed")) {
+            assertTrue(row.next());
+            assertEquals(listTaskKeys().size(), row.getInt(1));
         }
     }
 

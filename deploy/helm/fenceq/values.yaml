@@ -28,7 +28,7 @@ store:
   port: 7500
   httpPort: 7501
   # Only the installation initializes the store, so that lost volumes never become an empty store unnoticed.
-  # Set this for an upgrade that repairs an installation whose store has never started.
+  # Set this for an upgrade that repairs an installation whose store has never started. It has no further effect once that has succeeded.
   initializeOnUpgrade: false
   # Further options of `fenceq store`, such as {memory-mib: 4096}.
   settings: {}

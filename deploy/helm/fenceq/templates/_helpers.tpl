@@ -20,6 +20,30 @@
 {{- concat $hosts .Values.broker.allowedHosts | join "," -}}
 {{- end }}
 
+{{/* The Job that store.initializeOnUpgrade has started, if the previous revision had that value too. */}}
+{{- define "fenceq.previousRepairJobName" -}}
+{{- $store := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-store" (include "fenceq.name" .)) -}}
+{{- dig "metadata" "annotations" "fenceq.io/repair-job" "" $store -}}
+{{- end }}
+
+{{/*
+The name of this revision's Job that initializes the store, or nothing. Helm reuses values, so store.initializeOnUpgrade counts
+again only while its previous Job has not succeeded. The Jobs of an earlier installation outlast it, and keep their names.
+*/}}
+{{- define "fenceq.initJobName" -}}
+{{- $isRequested := .Values.store.initializeOnUpgrade -}}
+{{- with include "fenceq.previousRepairJobName" . -}}
+{{- $job := lookup "batch/v1" "Job" $.Release.Namespace . -}}
+{{- $isRequested = and $isRequested $job (not (dig "status" "succeeded" 0 $job)) -}}
+{{- end -}}
+{{- if or .Release.IsInstall $isRequested -}}
+{{- range $number := untilStep (int .Release.Revision) (add .Release.Revision 1000 | int) 1 -}}
+{{- $name := printf "%s-init-%d" (include "fenceq.name" $) $number -}}
+{{- if not (lookup "batch/v1" "Job" $.Release.Namespace $name) }}{{ $name }}{{ break }}{{ end -}}
+{{- end -}}
+{{- end -}}
+{{- end }}
+
 {{/* The templates below take a dict with "root", the chart's context, and "role". */}}
 
 {{/* A pod of the role has the host name POD.DOMAIN. */}}

@@ -1,10 +1,5 @@
-{{- if or .Release.IsInstall .Values.store.initializeOnUpgrade -}}
-{{- /* The Jobs of an earlier installation outlast it, and keep their names. */ -}}
-{{- $name := "" -}}
-{{- range $number := untilStep (int .Release.Revision) (add .Release.Revision 1000 | int) 1 -}}
-{{- $name = printf "%s-init-%d" (include "fenceq.name" $) $number -}}
-{{- if not (lookup "batch/v1" "Job" $.Release.Namespace $name) }}{{ break }}{{ end -}}
-{{- end -}}
+{{- $name := include "fenceq.initJobName" . -}}
+{{- if $name -}}
 {{- $context := dict "root" . "role" "init" "name" $name "values" .Values.store -}}
 # A rollback applies this manifest again, and must not initialize lost volumes. So the finished Job is kept. If it has been
 # deleted, the new one can start no pod, because the second hook deletes its account.

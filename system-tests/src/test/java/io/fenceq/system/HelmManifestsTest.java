@@ -122,6 +122,22 @@ class HelmManifestsTest {
                 .assertSuccess("deployed");
         assertNotEquals(storeId, readField("statefulset/fenceq-store", "metadata.uid"));
         assertEquals("3", readField("statefulset/fenceq-store", "spec.replicas"));
+
+        // These upgrades reuse the values.
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART).assertSuccess("deployed");
+        runKubectl(
+                        "patch",
+                        "job/fenceq-init-4",
+                        NAMESPACE_OPTION,
+                        "--subresource=status",
+                        "--patch={\"status\": {\"succeeded\": 1}}")
+                .assertSuccess("patched");
+        storeId = readField("statefulset/fenceq-store", "metadata.uid");
+        for (int revision = 5; revision <= 6; revision++) {
+            runHelm("upgrade", "fenceq", KubernetesTools.CHART).assertSuccess("deployed");
+            runKubectl("get", "job/fenceq-init-" + revision, NAMESPACE_OPTION).assertFailure("not found");
+        }
+        assertEquals(storeId, readField("statefulset/fenceq-store", "metadata.uid"));
     }
 
     @Test

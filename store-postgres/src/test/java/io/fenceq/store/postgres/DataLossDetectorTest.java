@@ -338,7 +338,7 @@ class DataLossDetectorTest {
 
     /** Both standbys have the same name, and the promoted one has no primary_conninfo. */
     @Test
-    void refusesBothStandbysIfOneWasAsynchronous() throws Exception {
+    void refusesAsynchronousOneOfTwoStandbysAndAcceptsOther() throws Exception {
         try (var other = new LocalPostgres()) {
             setSynchronousStandby("first");
             other.startAsStandby(primary, "first");
@@ -347,6 +347,7 @@ class DataLossDetectorTest {
             waitUntilReplayed(other);
             other.changeSetting("primary_conninfo", "");
             other.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_wal_receiver");
+            waitForRecord(1, 1);
             store.write(createCommit(2, "confirmed"));
             store.close();
             primary.kill();
@@ -354,7 +355,7 @@ class DataLossDetectorTest {
 
             assertRefused(other.getUrl("postgres"), NO_EVIDENCE);
             standby.promote();
-            clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
+            assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 3);
         }
     }
 

@@ -2,7 +2,6 @@ package io.fenceq.store.postgres;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Iterables;
 import io.fenceq.store.StoreLayout;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -86,7 +85,7 @@ final class Session implements AutoCloseable {
             check.checkNewSession(session);
             checkedSessions.add(session);
         });
-        return Iterables.getOnlyElement(checkedSessions);
+        return checkedSessions.get(0);
     }
 
     /** Connects without looking for lost commits, and refuses a URL with two primaries. */

@@ -3,6 +3,7 @@
 Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
 - [A cancellation by ordering key cancelled later tasks](cancellation-by-key-cancels-later-tasks.md)
+- [A cancellation of all waiting tasks counted as a purge](cancellation-by-filter-counts-as-purge.md)
 - [A change was taken for the repeat of another one](change-id-omits-labels.md)
 - [A copy of a change with another timeout was applied again](change-copy-with-other-timeout.md)
 - [A dry run of a purge never ended](dry-run-of-purge.md)
@@ -12,6 +13,7 @@ Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../RE
 - [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)
 - [A purge never ended if a partition was not resident](purge-of-evicted-partition.md)
 - [A purge of a later step's queue left the deduplication window open](purge-of-later-step-keeps-window.md)
+- [A purge with the request ID of a dry run ended no deduplication window](purge-with-request-id-of-dry-run.md)
 - [A queue that was reported as paused handed out tasks](unsynchronized-pause.md)
 - [A repair by filter reordered a key's tasks](repair-by-filter-reorders-key.md)
 - [A repair reported the successors that it had cancelled as refused](cancelled-successors-reported-refused.md)

@@ -4,6 +4,7 @@ The SQS adapter. The [journal](../../README.md) lists the design decisions and t
 
 - [`CreateQueue` reported a missing queue](creation-reports-missing-queue.md)
 - [A broker of 0.4.0 could not shorten a visibility timeout](old-gateway-cannot-shorten-visibility.md)
+- [A dead-lettered SQS message was reported as completed](dead-letter-reported-as-completed.md)
 - [A handle expired with a visibility timeout of 0](handle-refused-after-zero-visibility.md)
 - [A long poll applied a redrive policy that had been removed](long-poll-uses-removed-redrive-policy.md)
 - [A native hand-out that no handler saw counted as an SQS receive](native-hand-out-counts-as-receive.md)

@@ -31,6 +31,8 @@ Deduplication, receipts, lease times and the order of enqueues in a broker. The 
 - [Fencing tokens fell after an ordering group was created again](recreated-group-fencing-tokens.md)
 - [One task key in a partition and its ancestor broke repeats and purges](task-key-in-two-partitions-of-a-lineage.md)
 - [gRPC ignored an unknown field of `after`](unknown-field-of-predecessor.md)
+- [The feed cursor of another cluster was accepted](feed-cursor-of-another-cluster.md)
+- [The feed lacked concurrent queue changes and restored leases](feed-lacks-queue-changes-and-restored-leases.md)
 - [The repeat of a failed batch was refused for ever](repeated-batch-refused.md)
 - [The repeat of a refused duplicate was always rejected](refused-duplicate-blocked-repeats.md)
 - [Two calls could both be told that they had created a task](colliding-call-ids.md)

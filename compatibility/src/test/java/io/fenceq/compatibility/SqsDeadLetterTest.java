@@ -2,6 +2,8 @@ package io.fenceq.compatibility;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,27 @@ class SqsDeadLetterTest extends SqsTestBase {
         changeVisibility(source, charge, 0);
         receiveMessage(source, "refund");
         assertEquals(List.of("charge"), drainBodies(target));
+    }
+
+    @Test
+    void reportsAMovedMessageAsCancelledWithItsDeadLetterQueue() throws Exception {
+        createQueues("reported");
+        callNativeApi(
+                "POST", "/v1/queues/reported.fifo/tasks", "{'taskKey': 't', 'orderingKey': 'a', 'payload': 'payout'}");
+        sendMessage(source, "a", "2", "refund");
+        changeVisibility(source, receiveMessage(source, "payout"), 0);
+        receiveMessage(source, "refund");
+
+        JsonNode status = new ObjectMapper()
+                .readTree(cluster.sendRequest("GET", "/v1/queues/reported.fifo/tasks/t", "")
+                        .body());
+        JsonNode move = status.get("history").get(status.get("history").size() - 2);
+        assertEquals(
+                List.of("cancelled", "deadLettered", target.substring(target.lastIndexOf('/') + 1)),
+                List.of(
+                        status.get("state").asText(),
+                        move.get("type").asText(),
+                        move.get("detail").asText()));
     }
 
     @Test

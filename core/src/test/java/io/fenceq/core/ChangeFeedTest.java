@@ -1,21 +1,36 @@
 package io.fenceq.core;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.FeedCursorState;
+import io.fenceq.core.proto.FormatRecord;
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GroupEvent;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.ListEventsResponse;
 import io.fenceq.protocol.v1.Response;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeFeedTest {
     private final SingleBroker broker = new SingleBroker();
@@ -45,6 +60,85 @@ class ChangeFeedTest {
                 readEvents());
         broker.call("update_queue {queue: 'charges' settings {paused: true max_attempts: 3}}");
         assertEquals(List.of("QUEUE_PAUSED", "QUEUE_UPDATED"), readEvents());
+    }
+
+    @Test
+    void recordsEachOfConcurrentQueueChanges() {
+        List<List<Response>> updates = Stream.of("paused: true", "max_attempts: 3", "paused: false", "max_attempts: 4")
+                .map(settings -> broker.submit("update_queue {queue: 'charges' settings {" + settings + "}}"))
+                .toList();
+        for (List<Response> update : updates) assertTrue(broker.await(update).hasUpdateQueue());
+
+        List<String> events = readEvents();
+        assertEquals(4, events.size());
+        assertEquals(
+                List.of("QUEUE_PAUSED", "QUEUE_RESUMED"),
+                events.stream().filter(event -> !event.equals("QUEUE_UPDATED")).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsTheRestorationOfAnExpiredLease(boolean allowsShortening) {
+        broker.enqueueTasks("charges", "account", "a");
+        LeasedTask task = broker.leaseTask("a");
+        broker.advanceMillis(task.getLeaseMillis() + 100);
+        for (int count = 0; count < 2; count++)
+            broker.call(
+                    "extend_lease {receipt: '" + task.getReceipt() + "' allow_shortening: " + allowsShortening + "}");
+
+        assertEquals(List.of("ENQUEUED a", "LEASED a worker-1", "EXPIRED a", "LEASE_RESTORED a"), readEvents());
+    }
+
+    @Test
+    void refusesTheCursorOfAnotherClusterWithTheSameFeedId() {
+        broker.enqueueTasks("charges", "account", "a");
+        readEvents();
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> key[0] == RowKeys.FORMAT && key.length == 1
+                ? RowValues.parseValue(FormatRecord.parser(), value).toBuilder()
+                        .setOriginalClusterId(2)
+                        .build()
+                        .toByteArray()
+                : value));
+
+        broker.assertFails(ErrorCode.HISTORY_CHANGED, createListing(""));
+        cursor = "";
+        assertEquals(List.of("ENQUEUED a"), readEvents());
+    }
+
+    @Test
+    void acceptsACursorWithoutClusterIdOnlyForAFeedOfAnEarlierRelease() {
+        broker.enqueueTasks("charges", "account", "a");
+        readEvents();
+        String currentCursor = cursor;
+        cursor = removeClusterId(cursor);
+        broker.assertFails(ErrorCode.HISTORY_CHANGED, createListing(""));
+
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> {
+            if (key[0] != RowKeys.GROUP_NAME) return value;
+            GroupRecord.Builder group = RowValues.parseValue(GroupRecord.parser(), value).toBuilder();
+            if (group.hasFeed()) group.getFeedBuilder().clearRequiresClusterId();
+            return group.build().toByteArray();
+        }));
+        setRetention(90_000);
+        assertEquals(
+                currentCursor, broker.call(createListing("")).getListEvents().getCursor());
+        broker.enqueueTasks("charges", "account", "b");
+        assertEquals(List.of("ENQUEUED b"), readEvents());
+    }
+
+    /** Returns the text that release 0.5.0 issued for the same position. */
+    private static String removeClusterId(String cursor) {
+        byte[] bytes = Base64.getUrlDecoder().decode(cursor);
+        byte[] state =
+                RowValues.parseValue(FeedCursorState.parser(), Arrays.copyOf(bytes, bytes.length - Integer.BYTES))
+                        .toBuilder()
+                        .clearClusterId()
+                        .build()
+                        .toByteArray();
+        int checksum = Hashing.crc32c()
+                .hashBytes(Bytes.concat("payments".getBytes(UTF_8), state))
+                .asInt();
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(Bytes.concat(state, Ints.toByteArray(checksum)));
     }
 
     @Test

@@ -363,6 +363,28 @@ class DeduplicationWindowTest {
     }
 
     @Test
+    void keepsTheWindowOfAWaitingTaskThatWasCancelledByFilterBeforeAPurge() {
+        broker.enqueueTasks("q", "a", "earlier");
+        enqueueTask("first");
+        broker.call("repair_tasks {queue: 'q' action: CANCEL successors: RELEASE_SUCCESSORS state: WAITING}");
+        assertEquals(TaskState.CANCELLED, broker.getTask("q", "first").getState());
+        broker.call(PURGE + "}");
+
+        assertTrue(enqueueTask("repeat").getDuplicate());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60_000})
+    void endsTheWindowInAPurgeWithTheRequestIdOfADryRun(long millisAfterPurge) {
+        enqueueTask("first");
+        broker.call(PURGE.replace("all_states: true", "state: READY dry_run: true") + "request_id: 'purge'}");
+        broker.call(PURGE + "request_id: 'purge'}");
+        broker.advanceMillis(millisAfterPurge);
+
+        assertFalse(enqueueTask("corrected").getDuplicate());
+    }
+
+    @Test
     void keepsTheWindowOfATaskThatHasLeftThePurgedQueue() {
         continueFirstTask();
         broker.call(PURGE + "}");

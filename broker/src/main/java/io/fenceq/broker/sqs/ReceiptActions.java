@@ -11,6 +11,7 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ExtendLeaseRequest;
+import io.fenceq.protocol.v1.FailTaskRequest;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.ReleaseTaskRequest;
 import io.fenceq.protocol.v1.Request;
@@ -51,7 +52,16 @@ final class ReceiptActions {
         return Batches.runEntries(Batches.checkEntries(input), entry -> changeEntry(call, queue, entry));
     }
 
-    static CompletableFuture<Response> completeTask(SqsCall call, String receipt) {
+    static CompletableFuture<Response> reportMove(SqsCall call, String receipt, String targetQueue) {
+        return endAttempt(
+                call,
+                receipt,
+                current -> Request.newBuilder()
+                        .setFailTask(
+                                FailTaskRequest.newBuilder().setReceipt(current).setMovedToQueue(targetQueue)));
+    }
+
+    private static CompletableFuture<Response> completeTask(SqsCall call, String receipt) {
         return endAttempt(
                 call,
                 receipt,

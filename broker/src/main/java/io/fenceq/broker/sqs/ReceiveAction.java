@@ -161,7 +161,7 @@ final class ReceiveAction {
     }
 
     /**
-     * Enqueues a copy and then completes the task. After a failure in between, the lease expires and the next receive
+     * Enqueues a copy and then cancels the task. After a failure in between, the lease expires and the next receive
      * repeats the move with the same task key.
      *
      * @return the task if the target refuses it, for example because the target has been deleted or the disk is nearly full
@@ -187,7 +187,7 @@ final class ReceiveAction {
                 return completedFuture(
                         problem.getCode() == ErrorCode.OUTCOME_UNKNOWN ? Optional.empty() : Optional.of(task));
             }
-            return ReceiptActions.completeTask(call, task.getReceipt()).thenApply(completion -> Optional.empty());
+            return ReceiptActions.reportMove(call, task.getReceipt(), target).thenApply(outcome -> Optional.empty());
         });
     }
 }

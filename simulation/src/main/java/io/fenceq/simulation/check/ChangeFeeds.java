@@ -11,6 +11,7 @@ import io.fenceq.protocol.v1.GroupEvent;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -26,7 +27,11 @@ import java.util.function.Consumer;
 final class ChangeFeeds implements Invariant {
     private static final int MAX_HISTORY_EVENTS = 16;
     private static final Set<TaskEvent.Type> FEED_ONLY_TYPES = EnumSet.of(
-            TaskEvent.Type.ENQUEUED, TaskEvent.Type.APPENDED, TaskEvent.Type.SIGNALED, TaskEvent.Type.SIGNAL_TIMED_OUT);
+            TaskEvent.Type.ENQUEUED,
+            TaskEvent.Type.APPENDED,
+            TaskEvent.Type.SIGNALED,
+            TaskEvent.Type.SIGNAL_TIMED_OUT,
+            TaskEvent.Type.LEASE_RESTORED);
 
     private final CommittedState state;
     private final Map<Integer, Long> previousTimesByShard = new HashMap<>();
@@ -61,7 +66,9 @@ final class ChangeFeeds implements Invariant {
                         entry);
                 if (isEventOf(entry.event(), change.task())) events.add(entry.event());
             }
-            if (settings.getFeedId() != 0) checkEvents(change, events);
+            if (settings.getFeedId() == 0) continue;
+            checkEvents(change, events);
+            checkLeaseEvents(change, events);
         }
         for (CommittedFeeds.Entry entry : state.feeds.newEntriesByFeedId.values()) {
             checkInvariant(
@@ -74,6 +81,24 @@ final class ChangeFeeds implements Invariant {
 
     private boolean isEventOf(GroupEvent event, CommittedTask task) {
         return state.getTasks(event.getTaskKey()).contains(task);
+    }
+
+    /** A reader can tell from the events alone whether a task is leased. */
+    private static void checkLeaseEvents(AppliedCommit.TaskChange change, List<GroupEvent> events) {
+        boolean isLeased = change.before().getState() == TaskState.LEASED;
+        for (GroupEvent event : events) {
+            isLeased = switch (event.getType()) {
+                case LEASED, LEASE_RESTORED -> true;
+                case SIGNALED -> isLeased;
+                default -> false;
+            };
+        }
+        checkInvariant(
+                isLeased == (change.after().getState() == TaskState.LEASED),
+                "%s is %s after the events %s",
+                change.task(),
+                change.after().getState(),
+                events);
     }
 
     private static void checkEvents(AppliedCommit.TaskChange change, List<GroupEvent> events) {

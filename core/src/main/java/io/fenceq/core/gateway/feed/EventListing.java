@@ -9,6 +9,7 @@ import io.fenceq.core.gateway.feed.FeedCursor.Position;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.FeedPage;
+import io.fenceq.core.proto.FeedSettings;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.ReadFeed;
 import io.fenceq.core.proto.ShardRequest;
@@ -123,17 +124,32 @@ final class EventListing {
         listings.router.send(round, lookUp, response -> {
             group = response.getGroup();
             if (!reservePartitions(group.getPartitionCount())) return;
-            long feedId = group.getFeed().getFeedId();
-            if (cursor.positions.isEmpty()) cursor = new FeedCursor(feedId);
-            if (feedId == 0)
-                call.fail(ErrorCode.FEED_DISABLED, "group=" + group.getName() + " has eventRetentionMillis=0");
-            else if (cursor.feedId != feedId)
-                call.fail(ErrorCode.CURSOR_EXPIRED, "cursor is of an earlier feed of group=" + group.getName());
-            else if (cursor.positions.size() > group.getPartitionCount())
-                call.fail(ErrorCode.HISTORY_CHANGED, "cursor has more partitions than group=" + group.getName());
-            else if (cursor.hasRemainingEvents()) readPage();
+            if (cursor.positions.isEmpty())
+                cursor = new FeedCursor(group.getFeed().getFeedId());
+            if (!checkCursor(response.getClusterId())) return;
+            cursor.clusterId = response.getClusterId();
+            if (cursor.hasRemainingEvents()) readPage();
             else takeSnapshot(GroupSplits.countSplits(group), List.of());
         });
+    }
+
+    /** Fails the call, and returns false, unless the cursor is of the group's present feed. Other clusters can have the same feed ID. */
+    private boolean checkCursor(long clusterId) {
+        FeedSettings feed = group.getFeed();
+        boolean isOfOtherCluster = cursor.clusterId == 0
+                ? feed.getRequiresClusterId() && !cursor.positions.isEmpty() && cursor.feedId == feed.getFeedId()
+                : cursor.clusterId != clusterId;
+        if (feed.getFeedId() == 0)
+            call.fail(ErrorCode.FEED_DISABLED, "group=" + group.getName() + " has eventRetentionMillis=0");
+        else if (isOfOtherCluster)
+            call.fail(
+                    ErrorCode.HISTORY_CHANGED,
+                    "cursor is of another cluster, or precedes a restore into this one; read again without a cursor");
+        else if (cursor.feedId != feed.getFeedId())
+            call.fail(ErrorCode.CURSOR_EXPIRED, "cursor is of an earlier feed of group=" + group.getName());
+        else if (cursor.positions.size() > group.getPartitionCount())
+            call.fail(ErrorCode.HISTORY_CHANGED, "cursor has more partitions than group=" + group.getName());
+        return !call.isAnswered();
     }
 
     private void takeSnapshot(int generation, List<Position> laterPositions) {

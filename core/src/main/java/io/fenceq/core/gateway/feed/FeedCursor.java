@@ -33,6 +33,9 @@ final class FeedCursor {
 
     final long feedId;
 
+    /** 0 in a cursor of release 0.5.0. */
+    long clusterId;
+
     /** By partition. Those that the group has gained since the latest snapshot are missing. */
     final List<Position> positions = new ArrayList<>();
 
@@ -55,6 +58,7 @@ final class FeedCursor {
             FeedCursorState state = FeedCursorState.parser().parseFrom(bytes, 0, length);
             if (state.getOffsetsCount() > shardCount) return null;
             var cursor = new FeedCursor(state.getFeedId());
+            cursor.clusterId = state.getClusterId();
             for (int partition = 0; partition < state.getOffsetsCount(); partition++) {
                 long offset = state.getOffsets(partition);
                 long endOffset =
@@ -73,7 +77,10 @@ final class FeedCursor {
         List<Long> historyIds =
                 positions.stream().map(Position::historyId).distinct().toList();
         boolean hasRemainingEvents = hasRemainingEvents();
-        var state = FeedCursorState.newBuilder().setFeedId(feedId).addAllHistoryIds(historyIds);
+        var state = FeedCursorState.newBuilder()
+                .setFeedId(feedId)
+                .setClusterId(clusterId)
+                .addAllHistoryIds(historyIds);
         for (Position position : positions) {
             state.addOffsets(position.offset);
             if (hasRemainingEvents) state.addRemainingCounts(position.countRemainingEvents());

@@ -150,6 +150,7 @@ public final class RequestValidator {
                 checkReceipt(failure.getReceipt());
                 checkSize("error", Utf8.encodedLength(failure.getError()), MAX_MESSAGE_BYTES);
                 checkRange("retryDelayMillis", failure.getRetryDelayMillis(), 0, MAX_DELAY_MILLIS);
+                if (failure.hasMovedToQueue()) checkName("movedToQueue", failure.getMovedToQueue());
             }
             case RELEASE_TASK -> {
                 var release = request.getReleaseTask();

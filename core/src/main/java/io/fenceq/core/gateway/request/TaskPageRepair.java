@@ -128,7 +128,8 @@ final class TaskPageRepair {
         var selection = TaskSelection.newBuilder()
                 .setQueueId(position.getQueueId())
                 .setSnapshotId(scanned.snapshotId())
-                .setPartition(task.getPartition());
+                .setPartition(task.getPartition())
+                .setIsPurge(repair.getAllStates());
         var single = RepairTaskRequest.newBuilder()
                 .setQueue(task.getQueue())
                 .setTaskKey(task.getTaskKey())

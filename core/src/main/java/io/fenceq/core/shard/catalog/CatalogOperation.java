@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Labels;
+import io.fenceq.core.common.QueueChanges;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.CatalogRecord;
@@ -228,6 +229,7 @@ public final class CatalogOperation extends RequestOperation {
             }
             if (!changeRateLimit(
                     queue.getSettings().getRateLimit(), next.getSettings().getRateLimit())) return;
+            QueueChanges.countChanges(queue.getSettings(), next);
             if (queue.getLabelsCount() > 0) next.setHadLabels(next.getLabelsCount() == 0);
             row.setValue(next.build());
             if (catalogRow != null) {

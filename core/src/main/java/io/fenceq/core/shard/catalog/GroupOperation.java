@@ -50,7 +50,10 @@ public final class GroupOperation extends RequestOperation {
                 || (change != null && requireNonNull(change.getOutcome()).getQueueId() != group.getGroupId())) {
             failAfterCommit(ErrorCode.GROUP_NOT_FOUND, "group=" + name + " does not exist");
         } else {
-            replyAfterCommit(ShardResponse.newBuilder().setGroup(group));
+            long originalClusterId = shard.format.getOriginalClusterId();
+            replyAfterCommit(ShardResponse.newBuilder()
+                    .setGroup(group)
+                    .setClusterId(originalClusterId == 0 ? shard.context.layout.clusterId() : originalClusterId));
         }
     }
 
@@ -66,6 +69,8 @@ public final class GroupOperation extends RequestOperation {
                 .setFeed(FeedSettings.newBuilder()
                         .setVersion(version)
                         .setFeedId(retentionMillis == 0 ? 0 : feedId)
+                        .setRequiresClusterId(
+                                feedId == version || group.getFeed().getRequiresClusterId())
                         .setRetentionMillis(retentionMillis))
                 .build();
     }

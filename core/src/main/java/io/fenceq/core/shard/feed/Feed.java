@@ -72,6 +72,7 @@ public final class Feed {
         output.writeVarint(FeedSettings.VERSION_FIELD_NUMBER, settings.getVersion());
         output.writeVarint(FeedSettings.FEED_ID_FIELD_NUMBER, getId());
         output.writeVarint(FeedSettings.RETENTION_MILLIS_FIELD_NUMBER, settings.getRetentionMillis());
+        if (settings.getRequiresClusterId()) output.writeBool(FeedSettings.REQUIRES_CLUSTER_ID_FIELD_NUMBER, true);
         output.endMessage(lengthOffset);
         output.writeVarint(FeedRecord.END_OFFSET_FIELD_NUMBER, endOffset);
         output.writeVarint(FeedRecord.EXPIRY_MILLIS_FIELD_NUMBER, expiryMillis);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.fenceq.core.common.QueueChanges;
 import io.fenceq.core.common.WriterPool;
 import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.MutableTaskRecord;
@@ -13,12 +14,12 @@ import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.FeedRecord;
 import io.fenceq.core.proto.FeedSettings;
 import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.shard.partition.Partitions;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.GroupEvent;
-import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Mutations;
@@ -106,17 +107,11 @@ public final class Feeds {
         row.endEvent();
     }
 
-    /** Call before {@code partition} gets {@code settings}. Only a queue's first partition records the change. */
-    public void recordQueueUpdate(QueuePartition partition, QueueSettings settings) {
+    /** Records the changes from {@code previous} to the partition's descriptor. Only a queue's first partition does. */
+    public void recordQueueChanges(QueuePartition partition, QueueDescriptor previous) {
         if (partition.getIndex() != 0) return;
-        if (settings.getPaused() != partition.isPaused())
-            recordOperatorEvent(
-                    partition,
-                    settings.getPaused() ? TaskEvent.Type.QUEUE_PAUSED : TaskEvent.Type.QUEUE_RESUMED,
-                    "",
-                    "");
-        if (!settings.toBuilder().setPaused(partition.isPaused()).build().equals(partition.getSettings()))
-            recordOperatorEvent(partition, TaskEvent.Type.QUEUE_UPDATED, "", "");
+        for (TaskEvent.Type type : QueueChanges.listEvents(previous, partition.getDescriptor()))
+            recordOperatorEvent(partition, type, "", "");
     }
 
     public void encodeChanges(Mutations.Builder mutations) {

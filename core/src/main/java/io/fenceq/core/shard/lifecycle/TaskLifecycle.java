@@ -158,7 +158,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.record.leaseMillis = leaseMillis;
         events.addLease(task, partition, pull.getWorkerIdBytes());
         task.record.extensionIds = List.of();
-        extendLease(task, leaseMillis);
+        setState(task, TaskState.LEASED, toDeadline(leaseMillis));
         storage.context.metrics.increment(Counter.LEASED_TASKS);
     }
 
@@ -192,7 +192,12 @@ public final class TaskLifecycle implements DeadlineHandler {
     /** Raises the deadline of an open attempt, and restores its lease if that has expired. */
     public void extendLease(TaskRow task, long leaseMillis) {
         long currentMillis = task.getState() == TaskState.LEASED ? task.record.deadlineMillis : 0;
-        setState(task, TaskState.LEASED, Math.max(currentMillis, toDeadline(leaseMillis)));
+        setLeaseDeadline(task, Math.max(currentMillis, toDeadline(leaseMillis)));
+    }
+
+    private void setLeaseDeadline(TaskRow task, long deadlineMillis) {
+        if (task.getState() != TaskState.LEASED) events.publishEvent(task, TaskEvent.Type.LEASE_RESTORED, "");
+        setState(task, TaskState.LEASED, deadlineMillis);
     }
 
     /**
@@ -200,7 +205,7 @@ public final class TaskLifecycle implements DeadlineHandler {
      * a later ID changes nothing.
      */
     public void replaceLease(TaskRow task, long leaseMillis, long extensionId) {
-        if (addExtensionId(task, extensionId)) setState(task, TaskState.LEASED, toDeadline(leaseMillis));
+        if (addExtensionId(task, extensionId)) setLeaseDeadline(task, toDeadline(leaseMillis));
         else if (task.record.extensionIds.indexOf(extensionId) == task.record.extensionIds.size() - 1)
             extendLease(task, leaseMillis);
     }
@@ -321,6 +326,14 @@ public final class TaskLifecycle implements DeadlineHandler {
                 ? request.getRetryDelayMillis()
                 : TaskRetryPolicy.drawBackoffMillis(task, getSettings(task), storage.context.random);
         applyRetryPolicy(task, isFinal, delayMillis);
+    }
+
+    /** Finishes a task whose copy is in the dead-letter queue {@code targetQueue}. It has not been processed, so it is not completed. */
+    public void finishMovedTask(Operation operation, TaskRow task, String targetQueue) {
+        if (!requireKeyRelease(operation, task)) return;
+        task.record.outcome = Outcome.FAILED;
+        events.addEvent(task, TaskEvent.Type.DEAD_LETTERED, targetQueue);
+        cancelTask(task, "moved to the dead-letter queue " + targetQueue, "");
     }
 
     public void releaseAttempt(Operation operation, TaskRow task, long delayMillis) {

@@ -25,6 +25,7 @@ import io.fenceq.protocol.v1.CompleteTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ExtendLeaseRequest;
 import io.fenceq.protocol.v1.ExtendLeaseResponse;
+import io.fenceq.protocol.v1.FailTaskRequest;
 import io.fenceq.protocol.v1.NextStep;
 import io.fenceq.protocol.v1.ReleaseTaskRequest;
 import io.fenceq.protocol.v1.Request;
@@ -212,7 +213,11 @@ final class ReceiptOperation extends RequestOperation {
         ReleaseTaskRequest release = clientRequest.getReleaseTask();
         switch (getRequestedOutcome()) {
             case COMPLETED -> shard.lifecycle.completeAttempt(this, task, findResult());
-            case FAILED -> shard.lifecycle.failAttempt(this, task, clientRequest.getFailTask());
+            case FAILED -> {
+                FailTaskRequest failure = clientRequest.getFailTask();
+                if (failure.hasMovedToQueue()) shard.lifecycle.finishMovedTask(this, task, failure.getMovedToQueue());
+                else shard.lifecycle.failAttempt(this, task, failure);
+            }
             default -> {
                 if (release.getKeepReceipt())
                     shard.lifecycle.releaseLease(this, task, computeExtensionId(release.getRequestIdBytes()));

@@ -158,7 +158,7 @@ final class RepairOperation extends TaskKeyOperation {
     /** Returns false if the operation waits or has failed. */
     private boolean cancelTask(TaskRow task) {
         DeduplicationRow cancellation = requireKeyCancellation(task);
-        boolean isPurge = request.hasSelection() && !request.getSelection().hasState();
+        boolean isPurge = request.getSelection().getIsPurge();
         DeduplicationRow originPurge = isPurge && task.record.getOriginQueueId() != task.record.queueId
                 ? requireDeduplication(shard.resources.rowKeys.forLatestPurge(task.record.getOriginQueueId()))
                 : null;

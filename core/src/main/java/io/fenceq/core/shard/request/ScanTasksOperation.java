@@ -88,17 +88,19 @@ final class ScanTasksOperation extends RequestOperation {
             failAfterCommit(ErrorCode.INVALID_ARGUMENT, "pageToken has the unallocated snapshotId=" + snapshotId);
             return false;
         }
-        if (snapshotId != 0) return true;
-        ChangeRow change = requireChange(request.getChangeId());
+        ChangeRow change = snapshotId == 0 ? requireChange(request.getChangeId()) : null;
         DeduplicationRow purge = scan.hasMoveId()
                 ? requireDeduplication(shard.resources.rowKeys.forLatestPurge(request.getQueueIds(0)))
                 : null;
         if (isWaiting()) return false;
-        ChangeRecord stored = change == null ? null : change.getOutcome();
-        snapshotId = stored == null ? shard.tenure.allocateTaskId() : stored.getSnapshotId();
-        if (change != null && stored == null)
-            change.setOutcome(ChangeRecord.newBuilder().setSnapshotId(snapshotId));
-        if (purge != null && stored == null) purge.recordPurge(snapshotId);
+        if (snapshotId == 0) {
+            ChangeRecord stored = change == null ? null : change.getOutcome();
+            snapshotId = stored == null ? shard.tenure.allocateTaskId() : stored.getSnapshotId();
+            if (change != null && stored == null)
+                change.setOutcome(ChangeRecord.newBuilder().setSnapshotId(snapshotId));
+        }
+        // The selection can be that of another repair with the same request ID.
+        if (purge != null && snapshotId > purge.record.getTaskId()) purge.recordPurge(snapshotId);
         return true;
     }
 

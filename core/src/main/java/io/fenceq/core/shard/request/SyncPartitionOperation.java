@@ -39,6 +39,7 @@ public final class SyncPartitionOperation extends RequestOperation {
                     .setPartitionStatus(PartitionStatus.newBuilder().setAwaitsLabels(true)));
             return;
         }
+        QueueDescriptor previous = partition.getDescriptor();
         if (partition.isAbsent()) partition.create(queue);
         if (request.getSyncPartition().getAdvanceAckWatermark()
                 && partition.counters.getAckWatermark() < partition.counters.getReadWatermark()) {
@@ -54,10 +55,10 @@ public final class SyncPartitionOperation extends RequestOperation {
             shard.listener.onRouteOutdated(partition);
         shard.adoptSplit(queue.getGroup());
         if (isUpdate) {
-            shard.feeds.recordQueueUpdate(partition, queue.getSettings());
             partition.setDescriptor(queue);
             shard.lifecycle.deadlines.checkDeferredTasks();
         }
+        if (isCreation || isUpdate) shard.feeds.recordQueueChanges(partition, previous);
         replyAfterCommit(ShardResponse.newBuilder()
                 .setPartitionStatus(
                         partition.createStatus().toBuilder().setLacksSplit(shard.splits.isOutdated(queue.getGroup()))));

@@ -23,6 +23,11 @@ public final class FormatRow {
         isCurrent = format.getVersion() == RowKeys.FORMAT_VERSION;
     }
 
+    /** See {@code FormatRecord.original_cluster_id}. */
+    public long getOriginalClusterId() {
+        return originalClusterId;
+    }
+
     public boolean areTimersMigrated() {
         return areTimersMigrated;
     }

@@ -14,6 +14,7 @@ class FeedCursorTest {
     @ValueSource(ints = {1, 2, SHARD_COUNT})
     void acceptsTheLongestCursorOfACluster(int shardCount) {
         var cursor = new FeedCursor(Long.MAX_VALUE);
+        cursor.clusterId = -1;
         for (int partition = 0; partition < shardCount; partition++)
             cursor.positions.add(new FeedCursor.Position(partition, Long.MAX_VALUE / 2, Long.MAX_VALUE));
 

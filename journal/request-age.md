@@ -25,6 +25,7 @@ Each part is an upper bound on one clock. Shard time never runs fast, so subtrac
 The same delay enforces `timeout_millis`, at the one place where an enqueue is decided. No hop or queue can then restart it.
 
 `CallOrder.age_millis` also asks for a refusal after a restore, which a task without an ordering key does not need. Such tasks state `retry_age_millis` instead.
+The Python and Go SDKs combine calls into one request, which has the age of its oldest. If a younger call meets a finished task key there, it is sent again alone, because that key may have expired before the call.
 
 **The grace period is a constant 5 minutes.** A row's expiry must never fall (`ArchivedKeys`), and a share of the retention could, once an operator lowers that. Five minutes cover an SDK's call timeout of 30 s, an upload
 of 90 s and a transfer of 60 s together. A try that brokers have seen delayed for longer is refused. So is a call that is older than both the grace period and the retention, because its own task may be forgotten.
@@ -37,7 +38,7 @@ over 5 minutes would leave all those keys suspended until a resume.
 
 A unary request that the network delays before its headers arrive has the same bytes as a call that is made later, which must create a task. So has a plain retry from before a restore. No rule at a broker can separate them.
 The AWS SDKs number their tries, but state no time since the first. A second try whose first was lost before a restore equals one whose first was lost a moment ago, and their timeouts and backoff are the application's to set. The only sound rule would
-refuse every retry for ever after a restore. A client that can send a header has the fix: it states its age.
+refuse every retry for ever after a restore. A client that can send headers has the fix: it states its age, and [the history IDs that it knows](bugs/backup/delayed-http-enqueue-overtakes-replay.md).
 
 ## Cost
 

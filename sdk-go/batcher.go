@@ -2,6 +2,7 @@ package fenceq
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,8 @@ const (
 	maxBatchTasks         = 1000
 	maxBatchBytes         = 4 << 20
 	maxConcurrentRequests = 32
+	// No restore or recovery is faster, and no task key's retention is this exact.
+	ageResolution = 100 * time.Millisecond
 )
 
 type enqueueOutcome struct {
@@ -19,10 +22,10 @@ type enqueueOutcome struct {
 }
 
 type batchEntry struct {
-	tasks []encodedTask
-	// firstCallTime is zero for a task without an ordering key.
-	firstCallTime time.Time
-	outcome       chan enqueueOutcome
+	tasks          []encodedTask
+	firstCallTime  time.Time
+	hasOrderingKey bool
+	outcome        chan enqueueOutcome
 	// These fields are guarded by the batcher's mutex.
 	isSent, isAbandoned, mustBeSentAlone bool
 }
@@ -36,11 +39,13 @@ type batcher struct {
 	mutex       sync.Mutex
 	entries     []*batchEntry
 	senderCount int
+	// knownHistoryIDs has those that refusals have named.
+	knownHistoryIDs []uint64
 }
 
 // sendTasks makes one try for tasks that are committed together or not at all.
-func (b *batcher) sendTasks(ctx context.Context, tasks []encodedTask, firstCallTime time.Time) enqueueOutcome {
-	entry := &batchEntry{tasks: tasks, firstCallTime: firstCallTime, outcome: make(chan enqueueOutcome, 1)}
+func (b *batcher) sendTasks(ctx context.Context, tasks []encodedTask, firstCallTime time.Time, hasOrderingKey bool) enqueueOutcome {
+	entry := &batchEntry{tasks: tasks, firstCallTime: firstCallTime, hasOrderingKey: hasOrderingKey, outcome: make(chan enqueueOutcome, 1)}
 	b.addEntry(entry, false)
 	select {
 	case outcome := <-entry.outcome:
@@ -95,19 +100,21 @@ func (b *batcher) takeBatch() (batch []*batchEntry) {
 }
 
 func (b *batcher) sendBatch(batch []*batchEntry) {
-	r := request{method: "POST", path: "/v1/tasks", body: []byte(`{"tasks":[`)}
+	r := request{method: "POST", path: "/v1/tasks", body: []byte(`{"tasks":[`), headers: b.createHeaders(batch)}
+	oldestCallTime := batch[0].firstCallTime
 	for _, entry := range batch {
 		for _, task := range entry.tasks {
 			r.body = append(append(r.body, task.json...), ',')
 		}
-		if !entry.firstCallTime.IsZero() {
-			r.callAge = max(r.callAge, time.Since(entry.firstCallTime))
+		if entry.firstCallTime.Before(oldestCallTime) {
+			oldestCallTime = entry.firstCallTime
 		}
 	}
 	r.body = append(r.body[:len(r.body)-1], "]}"...)
 	var response batchResponse
 	broker := b.transport.current.Load()
 	failure := b.transport.sendRequest(b.lifetime, broker, r, &response)
+	b.recordHistoryIDs(response)
 	outcomes := make([]enqueueOutcome, len(batch))
 	for index, entry := range batch {
 		if outcomes[index].failure = failure; failure == nil {
@@ -118,13 +125,58 @@ func (b *batcher) sendBatch(batch []*batchEntry) {
 		b.transport.recordFailure(broker, outcomes[0].failure)
 	}
 	for index, entry := range batch {
-		if len(batch) > 1 && ((failure != nil && !failure.IsRetryable()) || outcomes[index].failure.isSuspension()) {
+		mayHaveExpired := entry.firstCallTime.Sub(oldestCallTime) > ageResolution && outcomes[index].hasFinishedTask()
+		if len(batch) > 1 && ((failure != nil && !failure.IsRetryable()) || mayHaveExpired || outcomes[index].failure.isSuspension()) {
 			// Another entry can be the cause, by its age or by a queue beyond the token's scope.
 			b.addEntry(entry, true)
 		} else {
 			entry.outcome <- outcomes[index]
 		}
 	}
+}
+
+func (b *batcher) createHeaders(batch []*batchEntry) map[string]string {
+	agesByName := map[string]time.Duration{}
+	for _, entry := range batch {
+		name := "Fenceq-Retry-Age-Millis"
+		if entry.hasOrderingKey {
+			name = "Fenceq-Call-Age-Millis"
+		}
+		agesByName[name] = max(agesByName[name], time.Since(entry.firstCallTime))
+	}
+	historyIDs := "0"
+	b.mutex.Lock()
+	for _, id := range b.knownHistoryIDs {
+		historyIDs += fmt.Sprint(",", id)
+	}
+	b.mutex.Unlock()
+	headers := map[string]string{"Fenceq-Known-History-Ids": historyIDs}
+	for name, age := range agesByName {
+		if age >= ageResolution {
+			headers[name] = fmt.Sprint(age.Milliseconds())
+		}
+	}
+	return headers
+}
+
+func (b *batcher) recordHistoryIDs(response batchResponse) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, result := range response.Results {
+		if id := result.Problem.HistoryID; id != 0 && !slices.Contains(b.knownHistoryIDs, id) {
+			b.knownHistoryIDs = append(b.knownHistoryIDs, id)
+		}
+	}
+}
+
+// hasFinishedTask reports whether the outcome can be due to a task key that has expired.
+func (o enqueueOutcome) hasFinishedTask() bool {
+	if o.failure != nil {
+		return o.failure.Code == "TASK_KEY_CONFLICT"
+	}
+	return slices.ContainsFunc(o.results, func(result EnqueueResult) bool {
+		return result.Duplicate && (result.State == "completed" || result.State == "cancelled")
+	})
 }
 
 type batchResponse struct {

@@ -175,3 +175,40 @@ func TestInvalidTokenAppearsInNoError(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestRetryStatesItsAgeAndTheHistoryIDOfItsRefusal(t *testing.T) {
+	headers := make(chan http.Header, 2)
+	client := connectToHandler(t, ClientOptions{}, func(response http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/tasks" {
+			return
+		}
+		if headers <- r.Header; len(headers) == 2 {
+			fmt.Fprint(response, `{"results": [{"task": {"taskId": "1"}}]}`)
+			return
+		}
+		time.Sleep(150 * time.Millisecond)
+		fmt.Fprint(response, `{"results": [{"problem": {"code": "UNAVAILABLE", "retryable": true, "historyId": "7"}}]}`)
+	})
+	assertResult(t, client.SubmitTasks("mail", TaskRequest{TaskKey: "receipt"}), "")
+	first, retry := <-headers, <-headers
+	if first.Get("Fenceq-Known-History-Ids") != "0" || retry.Get("Fenceq-Known-History-Ids") != "0,7" ||
+		retry.Get("Fenceq-Retry-Age-Millis") == "" || retry.Get("Fenceq-Call-Age-Millis") != "" {
+		t.Fatalf("got %v and %v", first, retry)
+	}
+}
+
+func TestFinishedDuplicateBesideAnOlderCallIsSentAgainAlone(t *testing.T) {
+	client := connectToHandler(t, ClientOptions{}, func(response http.ResponseWriter, r *http.Request) {
+		result := fmt.Sprintf(`{"task": {"taskId": "1", "duplicate": %t, "state": "completed"}}`, len(r.Header.Get("Fenceq-Retry-Age-Millis")) > 6)
+		fmt.Fprintf(response, `{"results": [%s, %s]}`, result, result)
+	})
+	var batch []*batchEntry
+	for _, age := range []time.Duration{time.Hour, 0} {
+		tasks := []encodedTask{encodeTask("q", TaskRequest{TaskKey: "charge"})}
+		batch = append(batch, &batchEntry{tasks: tasks, firstCallTime: time.Now().Add(-age), outcome: make(chan enqueueOutcome, 1)})
+	}
+	client.producer.batcher.sendBatch(batch)
+	if older, newer := <-batch[0].outcome, <-batch[1].outcome; !older.results[0].Duplicate || newer.results[0].Duplicate {
+		t.Fatalf("got %v and %v", older, newer)
+	}
+}

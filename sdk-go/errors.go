@@ -73,6 +73,7 @@ func (e *Error) asError() error {
 type problem struct {
 	Code, Detail string
 	Retryable    *bool
+	HistoryID    uint64 `json:"historyId,string"`
 }
 
 // createError returns nil unless p is a broker's.

@@ -194,14 +194,14 @@ func (p *producer) sendTogether(queue *callQueue, callCount int) {
 	for _, call := range batch {
 		tasks, call.isSent = append(tasks, call.tasks...), true
 	}
-	var firstCallTime time.Time
+	firstCallTime := tasks[0].callTime
 	if queue.orderingKey != "" {
 		firstCallTime = p.suspensions.getFirstCallTime(queue.orderingKey, tasks)
 	}
 	var outcome enqueueOutcome
 	p.mutex.Unlock()
 	failure := retryUntil(context.Background(), batch[0].deadline, idempotentChange, func(ctx context.Context) *Error {
-		outcome = p.batcher.sendTasks(ctx, tasks, firstCallTime)
+		outcome = p.batcher.sendTasks(ctx, tasks, firstCallTime, queue.orderingKey != "")
 		return outcome.failure
 	})
 	p.mutex.Lock()

@@ -29,8 +29,6 @@ const (
 	// A broker closes an idle connection after 75 s.
 	idleTimeout        = 30 * time.Second
 	maxIdleConnections = 4096
-	// No restore or recovery is faster.
-	minSentCallAge = 100 * time.Millisecond
 )
 
 var addressPattern = regexp.MustCompile(`^([\w.-]+|\[[\da-fA-F:.]+\]):\d{1,5}$`)
@@ -41,9 +39,8 @@ type request struct {
 	method, path string
 	body         []byte
 	// wait is the time for which the request asks the broker to wait.
-	wait time.Duration
-	// callAge is the time since the first call of an enqueue's oldest task.
-	callAge time.Duration
+	wait    time.Duration
+	headers map[string]string
 }
 
 // transport sends single HTTP requests, and chooses the broker. See journal/python-and-go-sdks.md.
@@ -148,8 +145,8 @@ func (t *transport) exchangeMessages(ctx context.Context, b *broker, r request, 
 		}})
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
-	if r.callAge >= minSentCallAge {
-		httpRequest.Header.Set("Fenceq-Call-Age-Millis", fmt.Sprint(r.callAge.Milliseconds()))
+	for name, value := range r.headers {
+		httpRequest.Header.Set(name, value)
 	}
 	if token := t.tokens.getToken(t.logger); token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import sys
+import time
 import uuid
 from collections.abc import Callable
 from datetime import datetime
@@ -165,3 +166,34 @@ def test_enum_members_name_the_same_task_as_their_values(client: Client) -> None
 def test_path_has_the_values_of_enum_members() -> None:
     path = format_path(Name.QUEUE, "tasks", Name.TASK_KEY, orderingKey=Name.ORDERING_KEY, waitMillis=5)
     assert path == "/v1/queues/q/tasks/charge?orderingKey=account&waitMillis=5"
+
+
+def test_retry_states_its_age_and_the_history_id_of_its_refusal(broker: StubBroker, client: Client) -> None:
+    headers = []
+
+    def refuse_enqueue(handler: Any) -> None:
+        headers.append(handler.headers)
+        time.sleep(0.15)
+        handler.send_json(200, {"results": [{"problem": {"code": "UNAVAILABLE", "retryable": True, "historyId": "7"}}]})
+
+    broker.script = [refuse_enqueue, refuse_enqueue]
+    client.enqueue_task("mail", TaskRequest("receipt", ""))
+
+    assert [sorted(each["Fenceq-Known-History-Ids"].split(",")) for each in headers] == [["0"], ["0", "7"]]
+    assert int(headers[1]["Fenceq-Retry-Age-Millis"]) >= 150
+    assert "Fenceq-Call-Age-Millis" not in headers[1]
+
+
+def test_finished_duplicate_beside_an_older_call_is_sent_again_alone(broker: StubBroker) -> None:
+    finished = {"task": {"taskId": "1", "partition": 0, "duplicate": True, "state": "completed"}}
+    broker.script = [lambda handler: handler.send_json(200, {"results": [finished, finished]})]
+
+    async def send_tasks() -> list[bool]:
+        async with AsyncClient(broker.address) as client:
+            now = time.monotonic()
+            calls = [
+                client._producer._batcher.send_tasks([b'{"queue": "q"}'], now - age, False, now + 30) for age in (20, 0)
+            ]
+            return [results[0].duplicate for results in await asyncio.gather(*calls)]
+
+    assert asyncio.run(send_tasks()) == [True, False]

@@ -4,7 +4,7 @@ import { createProblem, findWaitingQuery, type EnqueueTaskRequest, type Operatio
 import type { Request, Response } from "./protocol.js";
 import { findFirstTask, type RequestRouter } from "./request-router.js";
 import { drawRetryDelayMillis, RetryPolicy } from "./retry-policy.js";
-import type { PendingEnqueue, TaskPosition } from "./task-position.js";
+import { createUnorderedCallOrder, type PendingEnqueue, type TaskPosition } from "./task-position.js";
 import { getTimeMillis, schedule } from "./time.js";
 
 /** No enqueue waits longer at a broker, so a longer timeout is not sent. */
@@ -52,6 +52,7 @@ export class RetryingCaller {
     const deadlineMillis = call.deadlineMillis + Math.max(0, waitMillis);
     const task = findFirstTask(request);
     const taskCount = request.enqueueTasks?.tasks.length ?? 1;
+    const startMillis = getTimeMillis();
     let retryCount = 0;
     let mayBeApplied = false;
     /** The window whose permits the current try has used. A hint can change the task's destination meanwhile. */
@@ -110,7 +111,10 @@ export class RetryingCaller {
       onResponse,
       confirmSend: pipelinedCall && (() => pipelinedCall.state === "PIPELINED"),
       findRefusal: () => position?.findRefusal(),
-      getCallOrder: (nowMillis, history) => position?.getCallOrder(nowMillis, history),
+      getCallOrder: (nowMillis, history) =>
+        position
+          ? position.getCallOrder(nowMillis, history)
+          : task && createUnorderedCallOrder(nowMillis - startMillis),
     };
     send();
   }

@@ -9,6 +9,12 @@ import { getTimeMillis } from "./time.js";
 /** No restore or recovery is faster, so a younger enqueue needs no CallOrder. */
 const MIN_SENT_AGE_MILLIS = 100;
 
+/** Returns the CallOrder of an enqueue without an ordering key, which a restore must not refuse. */
+export function createUnorderedCallOrder(ageMillis: number): CallOrder | undefined {
+  if (ageMillis < MIN_SENT_AGE_MILLIS) return undefined;
+  return { ageMillis: 0, retryAgeMillis: Math.floor(ageMillis), knownHistoryIds: [] };
+}
+
 /** One call that enqueues a task. */
 export class PendingEnqueue {
   /**
@@ -154,7 +160,8 @@ export class TaskPosition {
     if (history && history.reportedMillis <= this.firstCallMillis) this.historyId ??= history.id;
     const ageMillis = Math.floor(nowMillis - this.firstCallMillis);
     const isOtherHistory = this.historyId !== undefined && this.historyId !== history?.id;
-    return ageMillis < MIN_SENT_AGE_MILLIS && !isOtherHistory ? undefined : { ageMillis, historyId: this.historyId };
+    if (ageMillis < MIN_SENT_AGE_MILLIS && !isOtherHistory) return undefined;
+    return { ageMillis, historyId: this.historyId, retryAgeMillis: 0, knownHistoryIds: [] };
   }
 }
 

@@ -392,6 +392,17 @@ test("an enqueue names the history of its first call to a broker with another", 
   assert.equal(stream.requests[2].callOrder.historyId, "7");
 });
 
+test("the retry of a task without an ordering key states its age", async (context) => {
+  const { brokers, producer, stream } = await failRefund(context, { clusterId: "1" });
+  void producer.enqueueTask("q", { taskKey: "mail", payload: "" }).catch(() => {});
+  await brokers.advanceTime(200);
+  stream.respond(stream.requests[1], { problem: createProblem("OUTCOME_UNKNOWN", "") });
+  await brokers.advanceTime(200);
+
+  const { ageMillis, retryAgeMillis } = stream.requests[2].callOrder;
+  assert.ok(ageMillis === 0 && retryAgeMillis >= 200);
+});
+
 test("a key whose repeat precedes a data loss requires a resume", async (context) => {
   const { brokers, producer, stream, enqueueTask } = await failRefund(context, { clusterId: "1" });
   const result = enqueueTask("refund");

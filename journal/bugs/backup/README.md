@@ -7,6 +7,7 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [A backup of a database that had lost writes claimed to be current](backup-time-after-database-loss.md)
 - [A backup of a store that a switchover had ended claimed to be current](backup-of-ended-store.md)
 - [A dead follower raised no alert with the manual's certificates](no-alert-without-scrape.md)
+- [A delayed Python or Go enqueue overtook the replay](delayed-http-enqueue-overtakes-replay.md)
 - [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
 - [A follower on a new disk destroyed the shipped backup](new-disk-reuses-file-names.md)
 - [A follower stayed in a slot that a recovery had dropped](follower-in-dropped-slot.md)

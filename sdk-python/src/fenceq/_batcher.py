@@ -12,12 +12,15 @@ from ._transport import JsonObject, Transport, parse_problem
 MAX_BATCH_TASKS = 1000
 MAX_BATCH_BYTES = 4 << 20
 _MAX_CONCURRENT_REQUESTS = 32
+# No restore or recovery is faster, and no task key's retention is this exact.
+_AGE_RESOLUTION_SECONDS = 0.1
 
 
 @dataclass(slots=True)
 class _Entry:
     tasks: Sequence[bytes]
     first_call_time: float
+    has_ordering_key: bool
     outcome: asyncio.Future[list[EnqueueResult] | FenceqError]
     is_sent: bool = False
     must_be_sent_alone: bool = False
@@ -31,10 +34,13 @@ class Batcher:
         self._entries: deque[_Entry] = deque()
         self._senders: set[asyncio.Task[None]] = set()
         self._is_sender_starting = False
+        self._known_history_ids = {0}
 
-    async def send_tasks(self, tasks: Sequence[bytes], first_call_time: float, deadline: float) -> list[EnqueueResult]:
+    async def send_tasks(
+        self, tasks: Sequence[bytes], first_call_time: float, has_ordering_key: bool, deadline: float
+    ) -> list[EnqueueResult]:
         """Makes one try for tasks that are committed together or not at all."""
-        entry = _Entry(tasks, first_call_time, asyncio.get_running_loop().create_future())
+        entry = _Entry(tasks, first_call_time, has_ordering_key, asyncio.get_running_loop().create_future())
         self._entries.append(entry)
         self._start_sender()
         try:
@@ -86,36 +92,60 @@ class Batcher:
         if not batch:
             return
         body = b'{"tasks":[%b]}' % b",".join(task for entry in batch for task in entry.tasks)
-        age_seconds = monotonic() - min(entry.first_call_time for entry in batch)
+        oldest_call_time = min(entry.first_call_time for entry in batch)
         broker = self._transport.broker
         outcomes: list[list[EnqueueResult] | FenceqError]
         is_refused = False
         try:
             response = await self._transport.send_request(
-                broker, "POST", "/v1/tasks", body, call_age_seconds=age_seconds
+                broker, "POST", "/v1/tasks", body, call_headers=self._create_headers(batch)
             )
-            outcomes = _parse_outcomes(batch, response)
+            outcomes = _parse_outcomes(batch, response, self._known_history_ids)
         except FenceqError as error:
             outcomes, is_refused = [error] * len(batch), not error.is_retryable
         failures = [outcome for outcome in outcomes if isinstance(outcome, FenceqError)]
         if len(failures) == len(batch):
             self._transport.record_failure(broker, failures[0])
         for entry, outcome in zip(batch, outcomes, strict=True):
-            if len(batch) > 1 and (is_refused or isinstance(outcome, OrderingKeySuspendedError)):
+            may_have_expired = (
+                entry.first_call_time - oldest_call_time > _AGE_RESOLUTION_SECONDS and _has_finished_task(outcome)
+            )
+            if len(batch) > 1 and (is_refused or may_have_expired or isinstance(outcome, OrderingKeySuspendedError)):
                 # Another entry can be the cause, by its age or by a queue beyond the token's scope.
                 entry.is_sent, entry.must_be_sent_alone = False, True
                 self._entries.append(entry)
             elif not entry.outcome.cancelled():
                 entry.outcome.set_result(outcome)
 
+    def _create_headers(self, batch: list[_Entry]) -> dict[str, str]:
+        headers = {"Fenceq-Known-History-Ids": ",".join(map(str, self._known_history_ids))}
+        now = monotonic()
+        for entry in sorted(batch, key=lambda entry: -entry.first_call_time):
+            if now - entry.first_call_time >= _AGE_RESOLUTION_SECONDS:
+                name = "Fenceq-Call-Age-Millis" if entry.has_ordering_key else "Fenceq-Retry-Age-Millis"
+                headers[name] = str(int((now - entry.first_call_time) * 1000))
+        return headers
 
-def _parse_outcomes(batch: list[_Entry], response: JsonObject) -> list[list[EnqueueResult] | FenceqError]:
+
+def _has_finished_task(outcome: list[EnqueueResult] | FenceqError) -> bool:
+    """Returns whether the outcome can be due to a task key that has expired."""
+    if isinstance(outcome, FenceqError):
+        return outcome.code == "TASK_KEY_CONFLICT"
+    return any(result.duplicate and result.state in ("completed", "cancelled") for result in outcome)
+
+
+def _parse_outcomes(
+    batch: list[_Entry], response: JsonObject, history_ids: set[int]
+) -> list[list[EnqueueResult] | FenceqError]:
+    """Adds the history IDs that the refusals name to `history_ids`."""
     outcomes: list[list[EnqueueResult] | FenceqError] = []
     try:
         results = iter(response["results"])
         for entry in batch:
             entry_results = [next(results) for _ in entry.tasks]
             problem = next((result["problem"] for result in entry_results if "problem" in result), None)
+            if problem and "historyId" in problem:
+                history_ids.add(int(problem["historyId"]))
             outcomes.append(
                 parse_problem(problem) if problem else [_parse_task(each["task"]) for each in entry_results]
             )

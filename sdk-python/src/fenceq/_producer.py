@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import itertools
-import math
 from collections import deque
 from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass, replace
@@ -130,8 +129,10 @@ class Producer:
             call.is_sent = True
         tasks = [task for call in batch for task in call.tasks]
         key = tasks[0].ordering_key
-        first_call_time = math.inf if key is None else self._suspensions.get_first_call_time(key, tasks)
-        make_try = functools.partial(self._batcher.send_tasks, [task.json for task in tasks], first_call_time)
+        first_call_time = tasks[0].call_time if key is None else self._suspensions.get_first_call_time(key, tasks)
+        make_try = functools.partial(
+            self._batcher.send_tasks, [task.json for task in tasks], first_call_time, key is not None
+        )
         try:
             results = iter(await retry_until(batch[0].deadline, make_try))
         except FenceqError as error:

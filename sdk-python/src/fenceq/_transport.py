@@ -39,8 +39,6 @@ _SILENCE_SECONDS = 1.25
 _MIN_PROBE_TIMEOUT_SECONDS = 1.0
 _MAX_PROBE_TIMEOUT_SECONDS = 8.0
 _TOKEN_REFRESH_SECONDS = 1.0
-# No restore or recovery is faster.
-_MIN_SENT_CALL_AGE_SECONDS = 0.1
 _ADDRESS_PATTERN = re.compile(r"([\w.-]+|\[[\da-fA-F:.]+\]):\d{1,5}", re.ASCII)
 
 _encoder = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
@@ -98,7 +96,7 @@ class Transport:
         path: str,
         body: bytes | None = None,
         wait_seconds: float = 0,
-        call_age_seconds: float = 0,
+        call_headers: dict[str, str] | None = None,
     ) -> JsonObject:
         """Makes one try. After a failure that another broker might not have, `self.broker` is the next one."""
         body_bytes = len(body or b"")
@@ -120,8 +118,8 @@ class Transport:
                 restart_timeout(response_seconds)
 
         headers = self._get_headers()
-        if call_age_seconds >= _MIN_SENT_CALL_AGE_SECONDS:
-            headers = {**headers, "Fenceq-Call-Age-Millis": str(int(call_age_seconds * 1000))}
+        if call_headers:
+            headers = {**headers, **call_headers}
         data: bytes | AsyncIterator[bytes] | None = body
         if body and body_bytes > _UPLOAD_CHUNK_BYTES:
             data, headers = stream_body(body), {**headers, "Content-Length": str(body_bytes)}

@@ -403,6 +403,24 @@ class ProducerTest {
     }
 
     @Test
+    void retryOfTaskWithoutOrderingKeyStatesItsAge() {
+        producer.enqueueTask(TaskRequest.of("mail", "").toProto("q"), new CompletableFuture<>());
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(1));
+        Request first = takeEnqueue("mail");
+        assertFalse(first.hasCallOrder());
+        environment.advance(200);
+        getStream()
+                .deliver(ServerFrame.newBuilder()
+                        .addResponses(Problems.createResponse(ErrorCode.OUTCOME_UNKNOWN, "").toBuilder()
+                                .setId(first.getId())));
+        environment.advance(200);
+
+        CallOrder order = takeEnqueue("mail").getCallOrder();
+
+        assertTrue(order.getRetryAgeMillis() >= 200 && order.getAgeMillis() == 0, order::toString);
+    }
+
+    @Test
     void requiresResumeOfKeyWhoseRepeatPrecedesDataLoss() {
         failRefundAndDisconnect();
         getStream().deliver(ServerFrame.newBuilder().setClusterId(1));

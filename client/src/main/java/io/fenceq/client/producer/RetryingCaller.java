@@ -117,6 +117,7 @@ final class RetryingCaller {
     }
 
     private class RetryingCall extends Exchange implements EnqueueWindows.Call {
+        private final long startMillis = environment.getTimeMillis();
         private final long callDeadlineMillis;
         private final Callback callback;
         private final @Nullable TaskPosition position;
@@ -139,7 +140,11 @@ final class RetryingCaller {
 
         @Override
         protected void prepareRequest(StreamHistory history, long nowMillis) {
-            if (position == null) return;
+            if (position == null) {
+                if (isEnqueue() && nowMillis - startMillis >= MIN_SENT_AGE_MILLIS)
+                    request.setCallOrder(CallOrder.newBuilder().setRetryAgeMillis(nowMillis - startMillis));
+                return;
+            }
             if (position.historyId == null) position.historyId = history.findIdAt(position.firstCallMillis);
             long ageMillis = nowMillis - position.firstCallMillis;
             boolean isOtherHistory =

@@ -19,6 +19,7 @@ Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../RE
 - [A repair reported the successors that it had cancelled as refused](cancelled-successors-reported-refused.md)
 - [A retried deletion purged the queue that was created again](retried-deletion-purges-recreated-queue.md)
 - [A retry changed tasks that nobody had selected](retry-changes-unselected-tasks.md)
+- [A search missed an ordering key in a group of many queues](search-misses-key-of-lazy-queue.md)
 - [An owner of 0.4.0 ignored a repair's conditions](old-owner-ignores-conditions.md)
 - [Long names were listed out of order](long-names-listed-out-of-order.md)
 - [The copy of a refused split was applied](refused-split-applied-by-copy.md)

@@ -55,6 +55,22 @@ class SharedGroupTest {
     }
 
     @Test
+    void searchOfAQueueWithoutStoredPartitionsFindsTheOrderingKeysOfItsGroup() {
+        for (int index = 0; index < 2 * PARTITION_COUNT; index++) {
+            String orderingKey = "account-" + index;
+            broker.enqueueTasks("queue-0", orderingKey, "charge-" + index);
+            for (String field : List.of("queue", "prefix")) {
+                String search = "search_tasks {text: '%s' %s: '%s'}".formatted(orderingKey, field, LAST_QUEUE);
+                var matches = broker.call(search).getSearchTasks().getOrderingKeysList();
+                assertEquals(
+                        List.of(LAST_QUEUE),
+                        matches.stream().map(match -> match.getQueue()).toList(),
+                        search);
+            }
+        }
+    }
+
+    @Test
     void looksUpAGroupWithoutVisitingItsPartitions() {
         broker.restart();
         broker.takeReads();

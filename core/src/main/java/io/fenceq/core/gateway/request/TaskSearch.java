@@ -1,14 +1,17 @@
 package io.fenceq.core.gateway.request;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.Router;
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.KeyProbe;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ScheduledPartition;
 import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.ListQueuesRequest;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.Request;
@@ -18,7 +21,9 @@ import io.fenceq.protocol.v1.SearchTasksResponse;
 import io.fenceq.protocol.v1.TaskStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One search for a key in all shards. It asks a fraction of them at a time, so that no owner's thread stalls. */
 public final class TaskSearch {
@@ -73,9 +78,32 @@ public final class TaskSearch {
                     for (QueueDescriptor queue : page.getQueuesList()) {
                         if (queue.getName().equals(search.getQueue())) limitToQueue(queue);
                     }
+                    addLazyQueueProbes(page.getQueuesList());
                     if (page.getQueuesCount() == 0) sendResponse(false);
                     else searchShards();
                 });
+    }
+
+    /** A shard finds a group through a stored partition of a searched queue, and a queue with lazy partitions may have none there. */
+    private void addLazyQueueProbes(List<QueueDescriptor> queues) {
+        SearchTasksRequest search = request.getSearchTasks();
+        Set<Long> groupIds = new HashSet<>();
+        for (QueueDescriptor queue : queues) {
+            GroupRecord group = queue.getGroup();
+            boolean isSearched = queue.getName().startsWith(search.getPrefix())
+                    && (!search.hasQueue() || queue.getName().equals(search.getQueue()));
+            if (!isSearched || !queue.getHasLazyPartitions() || !groupIds.add(group.getGroupId())) continue;
+            int partition = Partitioning.getPartition(search.getText(), group.getPartitionCount());
+            for (int index : GroupSplits.listLineage(partition, group.getEarlierPartitionCountsList())) {
+                keyProbes.add(KeyProbe.newBuilder()
+                        .setShard((group.getFirstShard() + index) % router.context.layout.getShardCount())
+                        .setGroupId(group.getGroupId())
+                        .setMatch(OrderingKeyMatch.newBuilder()
+                                .setOrderingGroup(group.getName())
+                                .setQueue(queue.getName()))
+                        .build());
+            }
+        }
     }
 
     private void limitToQueue(QueueDescriptor queue) {

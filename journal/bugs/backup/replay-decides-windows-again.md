@@ -10,6 +10,9 @@
 Ignoring windows during a replay would run every discarded duplicate, and break the window for live producers.
 The catalog's record of a running replay does not help: both histories have the same record. A fix needs the time of the first try in the request, which no request has, and SQS cannot carry.
 
+The same holds for the message ID of SQS, and so for its idempotency key. Two sends with one deduplication ID need one ID within the window and two beyond it. An ID that depends only on the request gives
+both the same, so the second payment would be dropped as a repeat. An ID that depends on the time or on earlier sends needs exactly what the restore has lost.
+
 **What works.** The producer knows the first answers. It replays the tasks that were not discarded, without `deduplication`; docs/backup.md says so.
 
 **Test.** `DeduplicationWindowTest.keepsBothTasksOfARecurringIdInAReplayWithoutDeduplication`. `keepsBothTasksOfARecurringIdInAReplay` is the expected failure.

@@ -1,6 +1,7 @@
 package io.fenceq.cli.backup;
 
 import static io.fenceq.cli.backup.ContinuousBackupTest.assertFails;
+import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -198,6 +199,21 @@ final class StandbyTest {
         assertFails("has a gap at", () -> promoteStandby(null, true));
         assertEquals(beforeGap, promoteStandby(beforeGap.plusMillis(1), true).cutTime());
         assertTargetEquals(beforeGap);
+    }
+
+    /** See journal/standby.md. */
+    @Test
+    void passesAGap() throws Exception {
+        writeCuts(1);
+        StandbyFollower standby = startStandby();
+        assertTrue(standby.applyNextCut());
+        writeToSource(100);
+        source.forgetReaders();
+        source.truncateLogs(0);
+        writeCuts(1);
+
+        boolean hasApplied = standby.applyNextCut();
+        expectFailure("the cut after the gap", () -> assertTrue(hasApplied, "the cut after the gap"));
     }
 
     @Test

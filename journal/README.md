@@ -57,6 +57,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Membership](membership.md) | Detecting dead brokers |
 | [A node is its name, not its address](node-names.md) | Restarts with new IP addresses, and readiness |
 | [Three regions](regions.md) | Leader zones, distance that is not slowness, and deadlines on slow links |
+| [Correction IDs](correction-ids.md) | A digest of the payload in the field that earlier SDKs hash |
 | [The identity of a follower](follower-identity.md) | A random ID per process, in its files' names and its holds |
 | [The standby](standby.md) | Unchanged rows, a position in each commit, and a seal in the format row |
 | [The Helm chart](helm-chart.md) | Zones, initialization and rolling updates on Kubernetes |

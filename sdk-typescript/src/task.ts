@@ -31,7 +31,7 @@ export class Task {
   readonly step: number;
   /** Present if the step has `awaitSignal`. It has a payload unless it has timed out. */
   readonly receivedSignal: { name: string; payload: Buffer | undefined; timedOut: boolean } | undefined;
-  readonly #correctionCount: number | undefined;
+  readonly #correctionId: number | undefined;
   readonly #cancellation: AbortController;
   readonly #attempt: CompletionReceiver;
 
@@ -53,7 +53,7 @@ export class Task {
       payload: signal.payload && Buffer.from(signal.payload),
       timedOut: signal.timedOut === true,
     };
-    this.#correctionCount = task.correctionCount;
+    this.#correctionId = task.correctionId;
     this.#cancellation = cancellation;
     this.#attempt = attempt;
   }
@@ -88,8 +88,8 @@ export class Task {
       length.writeInt32LE(Buffer.byteLength(part));
       hash.update(length).update(part);
     }
-    if (this.#correctionCount !== undefined) {
-      length.writeInt32LE(this.#correctionCount);
+    if (this.#correctionId !== undefined) {
+      length.writeInt32LE(this.#correctionId);
       hash.update(length);
     }
     return hash.digest("hex");

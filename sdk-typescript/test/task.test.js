@@ -10,8 +10,8 @@ function createTask(fields) {
 test("a correction changes the idempotency key as it does at the broker", () => {
   assert.equal(createTask({}).idempotencyKey, "b9b0c880c35b4cad40a8bade3e9dd9aebbfc8d9a1faa6fd8daa92e80f48c9313");
   assert.equal(
-    createTask({ correctionCount: 1 }).idempotencyKey,
-    "4753a8f43d0844fd3ff27554a9187aa898479e6000e4322f429b09be752d11a0",
+    createTask({ correctionCount: 1, correctionId: 671074043 }).idempotencyKey,
+    "afb40453564cc47b110c1f6d8e3adfba3103349ab700d98415bcff661ed63218",
   );
 });
 

@@ -33,6 +33,7 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [A standby could not be promoted after an interrupted transfer](promotion-after-interrupted-transfer.md)
 - [A switchover left no audit record](switchover-without-audit-record.md)
 - [After a refusal, a backup's time followed the lost tasks](backup-time-after-refusal.md)
+- [After a restore, a correction got the idempotency key of another payload](correction-key-after-restore.md)
 - [An interrupted backup left its partial file](interrupted-backup-leaves-file.md)
 - [`backup resume` failed on a queue that had been deleted](resume-of-deleted-queue.md)
 - [`cluster up --restore` refused other shard counts](restore-of-other-shard-count.md)

@@ -1,15 +1,21 @@
 package io.fenceq.core;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.UnknownFieldSet;
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
+import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,7 +51,7 @@ class CorrectionTest {
         assertEquals(original.getTaskId(), corrected.getTaskId());
         // Downstream systems store these keys, and sdk-typescript/test/task.test.js has the same ones.
         assertEquals("b9b0c880c35b4cad40a8bade3e9dd9aebbfc8d9a1faa6fd8daa92e80f48c9313", original.getIdempotencyKey());
-        assertEquals("4753a8f43d0844fd3ff27554a9187aa898479e6000e4322f429b09be752d11a0", corrected.getIdempotencyKey());
+        assertEquals("afb40453564cc47b110c1f6d8e3adfba3103349ab700d98415bcff661ed63218", corrected.getIdempotencyKey());
         TaskEvent event = broker.getTask("payouts", "a").getHistory(3);
         assertEquals("CORRECTED IBAN corrected", event.getType() + " " + event.getDetail());
         broker.completeTask(corrected);
@@ -68,6 +74,37 @@ class CorrectionTest {
         LeasedTask repeated = broker.leaseTask("a");
         assertEquals(lost.getIdempotencyKey(), repeated.getIdempotencyKey());
         assertTrue(repeated.getAttempt() > lost.getAttempt());
+    }
+
+    @Test
+    void keyDependsOnThePayloadAndNotOnTheCorrectionsThatARestoreHasUndone() {
+        var snapshot = broker.takeSnapshot();
+        String typoKey = correctAndFail("typo").getIdempotencyKey();
+        String paidKey = correctAndFail("right").getIdempotencyKey();
+        assertEquals(
+                original.getIdempotencyKey(), correctAndFail("payload of a").getIdempotencyKey());
+
+        broker.restoreShards(snapshot, shard -> true);
+        assertEquals(paidKey, correctAndFail("right").getIdempotencyKey());
+        String otherKey = correctAndFail("other").getIdempotencyKey();
+        assertEquals(4, new HashSet<>(List.of(original.getIdempotencyKey(), typoKey, paidKey, otherKey)).size());
+    }
+
+    /** The Java and TypeScript SDKs of 0.5.0 hash field 51 of the hand-out, as a signed 32-bit number. */
+    @Test
+    void workersOfRelease050DeriveTheSameKey() throws IOException {
+        for (int index = 0; index < 20; index++) {
+            LeasedTask task = correctAndFail("payload " + index);
+            long field = UnknownFieldSet.parseFrom(task.toByteString())
+                    .getField(51)
+                    .getVarintList()
+                    .get(0);
+            Hasher hasher = Hashing.sha256().newHasher();
+            for (String part : List.of("payouts", "account", "a"))
+                hasher.putInt(part.length()).putString(part, UTF_8);
+            assertEquals(hasher.putInt(Math.toIntExact(field)).hash().toString(), task.getIdempotencyKey());
+            assertEquals(index + 1, task.getCorrectionCount());
+        }
     }
 
     @Test
@@ -102,6 +139,13 @@ class CorrectionTest {
                 broker.call(createCorrection("x".repeat(1 << 20)))
                         .getRepairTask()
                         .getCorrectionCount());
+    }
+
+    private LeasedTask correctAndFail(String payload) {
+        broker.call(createCorrection(payload));
+        LeasedTask task = broker.leaseTask("a");
+        broker.failTask(task, "permanent: true");
+        return task;
     }
 
     private static String createCorrection(String payload) {

@@ -17,7 +17,7 @@ public final class IdempotencyKeys {
         byte[] queue = task.getQueue().getBytes(UTF_8);
         byte[] orderingKey = task.getOrderingKey().getBytes(UTF_8);
         byte[] taskKey = task.getTaskKey().getBytes(UTF_8);
-        ByteBuffer input = ByteBuffer.allocate((task.hasCorrectionCount() ? 4 : 3) * Integer.BYTES
+        ByteBuffer input = ByteBuffer.allocate((task.hasCorrectionId() ? 4 : 3) * Integer.BYTES
                         + queue.length
                         + orderingKey.length
                         + taskKey.length)
@@ -25,7 +25,7 @@ public final class IdempotencyKeys {
         input.putInt(queue.length).put(queue);
         input.putInt(orderingKey.length).put(orderingKey);
         input.putInt(taskKey.length).put(taskKey);
-        if (task.hasCorrectionCount()) input.putInt(task.getCorrectionCount());
+        if (task.hasCorrectionId()) input.putInt(task.getCorrectionId());
         return HexFormat.of()
                 .formatHex(Hashing.sha256().hashBytes(input.array()).asBytes());
     }

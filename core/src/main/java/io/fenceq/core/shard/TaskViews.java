@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.StepKey;
+import io.fenceq.core.format.CorrectionRecords;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.format.SignalRecords;
@@ -55,6 +56,7 @@ public final class TaskViews {
         output.writeVarint(LeasedTask.SKIPPED_ATTEMPT_COUNT_FIELD_NUMBER, record.skippedAttemptCount);
         if (record.getStep() > 1) output.writeVarint(LeasedTask.STEP_FIELD_NUMBER, record.getStep());
         output.writeVarint(LeasedTask.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, record.unconfirmedAttemptCount);
+        output.writeVarint(LeasedTask.CORRECTION_ID_FIELD_NUMBER, CorrectionRecords.getId(record.corrections));
         output.writeVarint(LeasedTask.CORRECTION_COUNT_FIELD_NUMBER, record.getCorrectionCount());
         if (record.signals != null && !record.signals.getAwaitedName().isEmpty())
             output.writeMessage(LeasedTask.SIGNAL_FIELD_NUMBER, SignalRecords.createHandOut(record.signals));

@@ -72,7 +72,7 @@ final class Corrections implements Invariant {
         int correctionCount = task.listCorrections(handOut.getAttempt()).size();
         boolean hasOriginalKey = IdempotencyKeys.computeKey(handOut)
                 .equals(IdempotencyKeys.computeKey(
-                        handOut.toBuilder().clearCorrectionCount().build()));
+                        handOut.toBuilder().clearCorrectionId().build()));
         checkInvariant(
                 handOut.getCorrectionCount() == correctionCount && hasOriginalKey == (correctionCount == 0),
                 "attempt=%s of %s has correctionCount=%s",

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.format.CorrectionRecords;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RecordCopies;
@@ -16,7 +17,6 @@ import io.fenceq.core.format.SignalRecords;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.Continuation;
-import io.fenceq.core.proto.CorrectionRecord;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ReceivedSignal;
@@ -399,10 +399,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         TaskBody body = RowValues.parseValue(TaskBody.parser(), requireNonNull(task.body));
         // An unchanged payload must not give a payment a second idempotency key.
         if (!body.getPayload().equals(payload)) {
-            task.record.corrections = CorrectionRecord.newBuilder()
-                    .setCount(task.record.getCorrectionCount() + 1)
-                    .setEntryId(task.record.getEntryId())
-                    .build();
+            task.record.corrections = CorrectionRecords.addCorrection(task.record, body.getPayload(), payload);
             replaceBody(task, body.toBuilder().setPayload(payload));
             events.addEvent(
                     task,

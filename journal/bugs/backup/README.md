@@ -36,6 +36,7 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [After a restore, a correction got the idempotency key of another payload](correction-key-after-restore.md)
 - [An interrupted backup left its partial file](interrupted-backup-leaves-file.md)
 - [`backup resume` failed on a queue that had been deleted](resume-of-deleted-queue.md)
+- [`backup resume` ignored a directory](resume-ignored-directory.md)
 - [`cluster up --restore` refused other shard counts](restore-of-other-shard-count.md)
 - [Every backup failed while a commit took over 1 s](backup-with-slow-commits.md)
 - [Planned operations gave a follower a gap](gap-from-lost-hold.md)

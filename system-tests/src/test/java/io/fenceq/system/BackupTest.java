@@ -18,6 +18,7 @@ import io.fenceq.store.postgres.LocalPostgres;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.store.testing.RequiresPostgres;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -185,6 +186,32 @@ class BackupTest {
                     else queues.checkReceiptPredatesRestore(leased.getReceipt());
                 }
             }
+        }
+    }
+
+    @Test
+    void resumesWithTheDirectoryFromBeforeAnInterruptedReplay() throws Exception {
+        Path before = directory.resolve("before");
+        Path during = directory.resolve("during");
+        try (var cluster = startCluster("first", null, null);
+                var client = connectClient(cluster);
+                var follower = new FollowerProcess(directory, getStoreOption(cluster), before.toString())) {
+            follower.startProcess();
+            new SampleQueues(client, "").createQueues();
+            follower.waitForCutAfter(Instant.now());
+        }
+        try (var cluster = startCluster("second", null, before)) {
+            runCommand("backup", "create", getStoreOption(cluster), during.toString())
+                    .assertSuccess("3 queues");
+        }
+        try (var cluster = startCluster("third", null, during);
+                var client = connectClient(cluster)) {
+            String addressOption = "--address=" + cluster.getHttpAddresses().get(0);
+            Path empty = Files.createDirectory(directory.resolve("empty"));
+            runCommand("backup", "resume", addressOption, empty.toString()).assertFailure("has no file");
+            runCommand("backup", "resume", addressOption, before.toString())
+                    .assertSuccess("2 queues run, and 1 stay paused");
+            assertTrue(new SampleQueues(client, "").isPaused("paused"));
         }
     }
 

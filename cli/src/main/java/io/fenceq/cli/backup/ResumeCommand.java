@@ -1,9 +1,11 @@
 package io.fenceq.cli.backup;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.fenceq.cli.connection.ConnectionOptions;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
+import io.fenceq.core.shard.takeover.CatalogMerge;
 import io.fenceq.core.shard.takeover.CatalogMerge.QueueCopy;
 import io.fenceq.protocol.v1.EndReplayRequest;
 import io.fenceq.protocol.v1.EndReplayResponse;
@@ -16,7 +18,9 @@ import io.fenceq.protocol.v1.Response;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -45,38 +49,66 @@ final class ResumeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        // The restored catalog knows which queues ran, and a continuous backup would have to be replayed to tell.
-        BackupSummary summary = file != null && Backup.locateBackup(file, until.time) instanceof BackupFile
-                ? BackupSummary.verifyFile(file)
-                : null;
+        Backup backup = file == null ? null : Backup.locateBackup(file, until.time);
+        BackupSummary summary = backup instanceof BackupFile ? BackupSummary.verifyFile(backup.getPath()) : null;
         try (FenceqClient client = FenceqClient.connect(connection.createClientOptions())) {
-            if (summary == null) resumeAllQueues(client);
+            if (summary == null) resumeAllQueues(client, backup);
             else resumeQueuesOfBackup(client, summary);
         }
         return 0;
     }
 
-    private static void resumeAllQueues(FenceqClient client) throws IOException, InterruptedException {
+    /** The restored catalog usually knows which queues ran, so {@code directory}, which can be large, is read only for the others. */
+    private static void resumeAllQueues(FenceqClient client, @Nullable Backup directory)
+            throws IOException, InterruptedException {
         List<EndReplayResponse> results = new ArrayList<>();
+        List<String> undecidedNames = new ArrayList<>();
         var listing = ListQueuesRequest.newBuilder().setPageSize(MAX_CONCURRENT_REQUESTS);
         do {
             ListQueuesResponse page = awaitResponse(client.callAsync(
                             Request.newBuilder().setListQueues(listing).build()))
                     .orElseThrow()
                     .getListQueues();
-            results.addAll(sendRequests(
-                    client,
-                    Lists.transform(
-                            page.getQueuesList(),
-                            queue -> EndReplayRequest.newBuilder()
-                                    .setQueue(queue.getQueue())
-                                    .build())));
+            Map<String, CompletableFuture<Response>> callsByName = new LinkedHashMap<>();
+            for (var queue : page.getQueuesList()) {
+                var request = EndReplayRequest.newBuilder()
+                        .setQueue(queue.getQueue())
+                        .setSkipsUndecidedQueue(directory != null);
+                callsByName.put(queue.getQueue(), sendRequest(client, request.build()));
+            }
+            for (Map.Entry<String, CompletableFuture<Response>> call : callsByName.entrySet()) {
+                awaitResponse(call.getValue()).map(Response::getEndReplay).ifPresent(result -> {
+                    if (result.getUndecided()) undecidedNames.add(call.getKey());
+                    else results.add(result);
+                });
+            }
             listing.setPageToken(page.getNextPageToken());
         } while (!listing.getPageToken().isEmpty());
+        if (directory != null && !undecidedNames.isEmpty())
+            results.addAll(sendRequests(client, createRequests(undecidedNames, directory)));
         sendRequests(client, List.of(EndReplayRequest.getDefaultInstance()));
         long pausedCount = countPausedQueues(results);
         System.out.println("The replay has ended: " + (results.size() - pausedCount) + " queues run, and " + pausedCount
                 + " stay paused until `fenceq queue resume`.");
+    }
+
+    /** Each request has the queue's setting in {@code backup}, if that has the queue. */
+    private static List<EndReplayRequest> createRequests(List<String> names, Backup backup)
+            throws IOException, InterruptedException {
+        var catalog = new CatalogMerge();
+        backup.readRows(new BackupReader.Visitor() {
+            @Override
+            public void visitRow(int shard, byte[] key, byte[] value, long expiresAtMillis) {
+                catalog.addRow(shard, key, value);
+            }
+        });
+        Map<String, QueueCopy> queuesByName = Maps.uniqueIndex(catalog.listQueues(), QueueCopy::name);
+        return Lists.transform(names, name -> {
+            QueueCopy queue = queuesByName.get(name);
+            return queue != null
+                    ? createRequest(queue)
+                    : EndReplayRequest.newBuilder().setQueue(name).build();
+        });
     }
 
     private void resumeQueuesOfBackup(FenceqClient client, BackupSummary summary)

@@ -15,6 +15,7 @@ import io.fenceq.core.proto.PartitionStatus;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.shard.lifecycle.ReplayRecords;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.v1.DeleteQueueResponse;
 import io.fenceq.protocol.v1.EndReplayResponse;
@@ -50,7 +51,7 @@ public final class QueueRequests {
                 call,
                 request.getCreateQueue().getQueue(),
                 request,
-                queue -> call.reply(Response.newBuilder().setCreateQueue(queue)),
+                state -> call.reply(Response.newBuilder().setCreateQueue(describeQueue(state))),
                 () -> createQueue(call, request));
     }
 
@@ -60,7 +61,7 @@ public final class QueueRequests {
                 call,
                 name,
                 request,
-                queue -> call.reply(Response.newBuilder().setUpdateQueue(queue)),
+                state -> call.reply(Response.newBuilder().setUpdateQueue(describeQueue(state))),
                 () -> QueueDirectory.failNotFound(call, name));
     }
 
@@ -74,9 +75,13 @@ public final class QueueRequests {
                 call,
                 name,
                 request,
-                queue -> call.reply(Response.newBuilder()
-                        .setEndReplay(EndReplayResponse.newBuilder()
-                                .setPaused(queue.getSettings().getPaused()))),
+                state -> {
+                    QueueDescriptor queue = state.queue();
+                    var response = EndReplayResponse.newBuilder()
+                            .setPaused(queue.getSettings().getPaused());
+                    if (ReplayRecords.isSkippedAsUndecided(queue, request.getEndReplay())) response.setUndecided(true);
+                    call.reply(Response.newBuilder().setEndReplay(response));
+                },
                 () -> QueueDirectory.failNotFound(call, name));
     }
 
@@ -218,8 +223,7 @@ public final class QueueRequests {
         return subrequest.setShard(Context.CATALOG_SHARD);
     }
 
-    private void changeQueue(
-            Call call, String name, Request request, Consumer<Queue.Builder> onQueue, Runnable onAbsent) {
+    private void changeQueue(Call call, String name, Request request, Consumer<QueueState> onQueue, Runnable onAbsent) {
         router.send(call, createCatalogRequest(call, request), response -> {
             Optional<QueueDescriptor> queue = directory.updateRoute(name, response);
             if (queue.isEmpty()) {
@@ -234,9 +238,7 @@ public final class QueueRequests {
                     call,
                     queue.get(),
                     response.getIsLazyCreation() ? SyncPurpose.LAZY_CREATION : SyncPurpose.COUNTS,
-                    state -> state.filter(unused -> isDecided)
-                            .map(QueueRequests::describeQueue)
-                            .ifPresentOrElse(onQueue, onAbsent));
+                    state -> state.filter(unused -> isDecided).ifPresentOrElse(onQueue, onAbsent));
         });
     }
 

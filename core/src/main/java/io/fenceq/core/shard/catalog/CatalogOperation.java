@@ -245,7 +245,9 @@ public final class CatalogOperation extends RequestOperation {
         var row = requireQueue(ending.getQueue());
         if (isWaiting()) return;
         QueueDescriptor queue = row.getValue();
-        if (queue == null || !ReplayRecords.hasRestoredSettings(queue, ending)) {
+        if (queue == null
+                || !ReplayRecords.hasRestoredSettings(queue, ending)
+                || ReplayRecords.isSkippedAsUndecided(queue, ending)) {
             replyWithQueue(queue);
             return;
         }

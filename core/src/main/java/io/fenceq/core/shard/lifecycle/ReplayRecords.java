@@ -30,6 +30,11 @@ public final class ReplayRecords {
                         && queue.getVersion() == ending.getBackupVersion());
     }
 
+    /** See {@code EndReplayRequest.skips_undecided_queue}. */
+    public static boolean isSkippedAsUndecided(QueueDescriptor queue, EndReplayRequest ending) {
+        return ending.getSkipsUndecidedQueue() && queue.getAwaitsReplay() && queue.getWasPausedOnlyByRestore();
+    }
+
     public static void endReplay(CatalogRecord.Builder catalog) {
         catalog.clearAwaitedQueueCount().clearAwaitsEndRequest();
     }

@@ -26,6 +26,8 @@ LEASED_TASK = {
 class StubBroker(ThreadingHTTPServer):
     """Commits every enqueue, refuses requests that name the queue "foreign", and hands out one task."""
 
+    request_queue_size = 128
+
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), StubHandler)
         self.address = f"127.0.0.1:{self.server_port}"

@@ -164,3 +164,32 @@ def test_worker_ends_only_if_a_new_poll_is_unauthenticated_too(
     else:
         with pytest.raises(FenceqError, match="UNAUTHENTICATED"):
             worker.wait_until_terminated()
+
+
+@pytest.mark.parametrize(("gil_wait_seconds", "expected_task_count"), [(0, 64), (0.1, 16)])
+def test_worker_takes_more_tasks_only_while_it_gets_the_gil(
+    broker: StubBroker, monkeypatch: pytest.MonkeyPatch, gil_wait_seconds: float, expected_task_count: int
+) -> None:
+    measurements, started_handlers, test_end = threading.Semaphore(0), threading.Semaphore(0), threading.Event()
+
+    def measure_gil_wait_seconds() -> float:
+        measurements.release()
+        return gil_wait_seconds
+
+    def hand_out_tasks(handler: StubHandler) -> None:
+        handler.send_json(200, {"tasks": broker.ready_tasks * broker.requests[-1][2]["maxTasks"]})
+
+    def handle(task: Task) -> None:
+        started_handlers.release()
+        test_end.wait(60)
+
+    monkeypatch.setattr("fenceq._task_limit._measure_gil_wait_seconds", measure_gil_wait_seconds)
+    broker.script = [hand_out_tasks] * 64
+    with Client(broker.address) as client:
+        client.start_worker("q", handle, WorkerOptions(concurrency=64))
+        assert all(started_handlers.acquire(timeout=60) for _ in range(expected_task_count))
+        assert all(measurements.acquire(timeout=60) for _ in range(5))
+        task_count = sum(fields["maxTasks"] for _, _, fields in broker.requests)
+        broker.script = []
+        test_end.set()
+    assert task_count == expected_task_count

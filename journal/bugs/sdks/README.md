@@ -5,11 +5,14 @@ The Java and TypeScript SDKs, and the HTTP and gRPC servers. The [journal](../..
 - [A change of a token's scope ended Python and Go workers](worker-ended-at-scope-change.md)
 - [A connection that lost only requests moved after 20 s](connection-that-loses-requests.md)
 - [A half-closed HTTP/1 connection gets no response](half-closed-request.md)
+- [A hand-out that is lost with its broker waits for its lease (open)](hand-out-lost-with-broker.md)
 - [A handler that had not done its work completed its task](failed-handler-completed-task.md)
 - [A handler's close() blocked a concurrent close()](close-in-handler.md)
+- [A Java frame exceeded the broker's limit on fields](frame-with-too-many-fields.md)
 - [A late push started its handler during a pause](late-push-starts-during-pause.md)
 - [A long gRPC refusal changed its status](grpc-trailer-size.md)
 - [A producer never recovered from a burst](producer-after-burst.md)
+- [A Python worker with 64 computing handlers lost its leases](python-computing-handlers.md)
 - [A second `close()` returned with calls pending](concurrent-close.md)
 - [A shutdown during an outage stranded tasks](shutdown-in-outage.md)
 - [A worker of a slow broker joined another cluster](slow-broker-hint-unchecked.md)
@@ -36,6 +39,7 @@ The Java and TypeScript SDKs, and the HTTP and gRPC servers. The [journal](../..
 - [Python logged a handler's exception after the shutdown timeout](python-logged-handler-error.md)
 - [Python repeated a PUT or DELETE after a lost response](python-hidden-repeat.md)
 - [Python stayed at a broker with an invalid certificate](python-invalid-certificate.md)
+- [The Java SDK logged its token after the logger factory was replaced](frame-log-after-replaced-factory.md)
 - [The SDKs confirmed an enqueue from an outdated lookup](enqueue-confirmed-from-cache.md)
 - [The SDKs retried a poll without a request ID](sdk-poll-without-request-id.md)
 - [The TypeScript SDK ignored unknown fields](typescript-unknown-fields.md)

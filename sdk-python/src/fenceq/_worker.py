@@ -8,11 +8,15 @@ from ._attempt import AsyncHandler, Attempt
 from ._errors import FenceqError, convert_to_millis
 from ._options import WorkerOptions
 from ._retry import compute_backoff_seconds
+from ._task_limit import TaskLimit
 from ._transport import JsonObject, Transport, encode_json, logger
 
 # Short, because the wait counts against the lease, and a stopping worker awaits the end of its poll.
 _POLL_WAIT_MILLIS = 1000
 _MAX_POLL_TASKS = 1000
+_LIMIT_CHECK_SECONDS = 0.1
+# The iterations of the event loop between the creation of an attempt and the call of its handler
+_HANDLER_START_ITERATIONS = 2
 
 
 class AsyncWorker:
@@ -75,15 +79,18 @@ class AsyncWorker:
     async def _poll_until_stopped(self) -> None:
         failure_count = 0
         is_authenticated = False
+        task_limit = TaskLimit(self._options.concurrency)
         while not self._stopping.is_set():
-            free_slot_count = self._options.concurrency - len(self._attempts)
-            if free_slot_count == 0:
+            max_tasks = min(task_limit.count_free_slots(len(self._attempts)), _MAX_POLL_TASKS)
+            if max_tasks == 0:
                 self._slot_freed.clear()
-                await self._slot_freed.wait()
+                is_at_concurrency = len(self._attempts) >= self._options.concurrency
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._slot_freed.wait(), None if is_at_concurrency else _LIMIT_CHECK_SECONDS)
                 continue
             poll_time = monotonic()
             try:
-                response = await self._poll_tasks(min(free_slot_count, _MAX_POLL_TASKS))
+                response = await self._poll_tasks(max_tasks)
             except FenceqError as error:
                 if error.code == "UNAUTHENTICATED" and is_authenticated:
                     is_authenticated = False  # Any change of the token's scope ends a waiting poll in this way.
@@ -104,6 +111,9 @@ class AsyncWorker:
                 attempt_task = asyncio.create_task(attempt.run(self._handler, self._stopping.is_set))
                 self._attempts.add(attempt_task)
                 attempt_task.add_done_callback(self._free_slot)
+            task_limit.record_poll(is_full=len(response["tasks"]) == max_tasks)
+            for _ in range(_HANDLER_START_ITERATIONS):
+                await asyncio.sleep(0)
 
     async def _poll_tasks(self, max_tasks: int) -> JsonObject:
         wait_millis = _POLL_WAIT_MILLIS if self._connected.done() else 0

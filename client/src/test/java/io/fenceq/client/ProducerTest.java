@@ -773,6 +773,25 @@ class ProducerTest {
     }
 
     @Test
+    void keepsFramesOfSmallFieldsWithinTheBrokersFieldLimit() {
+        for (int index = 0; index < 1_000; index++) {
+            TaskRequest task = TaskRequest.of("task-" + index, "");
+            for (char name = '0'; name < '0' + 64; name++) task = task.withHeader(String.valueOf(name), "");
+            EnqueueTaskRequest first = task.withOrderingKey("k" + index).toProto("q");
+            producer.enqueueTasks(
+                    List.of(first, first.toBuilder().setTaskKey("second").build()),
+                    List.of(new CompletableFuture<>(), new CompletableFuture<>()));
+        }
+
+        assertEquals(1_000, getStream().takeRequests().size());
+        for (ClientFrame frame : getStream().frames) {
+            // A header is a field with two fields of its own.
+            int headerFieldCount = frame.getRequestsCount() * 2 * 64 * 3;
+            assertTrue(headerFieldCount <= 262_144, "headerFieldCount=" + headerFieldCount);
+        }
+    }
+
+    @Test
     void setsTimeOfSendingInEachFrame() {
         for (String key : List.of("a", "b")) {
             environment.advance(100);

@@ -22,10 +22,6 @@ public final class EventLoops implements AutoCloseable {
 
     private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
 
-    static {
-        FrameLogFilter.install();
-    }
-
     private final EventLoopGroup eventLoops;
 
     private final ExecutorService resolverExecutor =

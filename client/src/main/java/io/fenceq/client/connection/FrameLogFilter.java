@@ -18,9 +18,10 @@ final class FrameLogFilter extends InternalLoggerFactory {
         this.delegate = delegate;
     }
 
-    /** gRPC asks the factory for a logger whenever it opens a connection. */
-    static void install() {
-        setDefaultFactory(new FrameLogFilter(getDefaultFactory()));
+    /** Must precede each connection, for which gRPC asks the factory for a logger. The application may have replaced it. */
+    static synchronized void install() {
+        InternalLoggerFactory factory = getDefaultFactory();
+        if (!(factory instanceof FrameLogFilter)) setDefaultFactory(new FrameLogFilter(factory));
     }
 
     @Override

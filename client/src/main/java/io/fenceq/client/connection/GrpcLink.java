@@ -42,6 +42,7 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
     }
 
     static GrpcLink open(BrokerChannel channel, Metadata headers, LinkListener<ServerFrame> listener) {
+        FrameLogFilter.install();
         var link = new GrpcLink(channel, listener);
         channel.addStream(listener);
         link.call.start(link, headers);

@@ -15,7 +15,10 @@ import java.util.function.LongSupplier;
 /** Holds a connection's unsent requests, and packs them into frames, the earliest deadline first. */
 final class RequestBatcher {
     private static final int MAX_REQUEST_BYTES = 4 << 20;
-    private static final int MAX_FRAME_BYTES = 1 << 20;
+
+    /** A broker refuses a frame with over 262,144 fields, and a field has at least 2 bytes. */
+    private static final int MAX_FRAME_BYTES = 500 << 10;
+
     private static final int MAX_FRAME_REQUESTS = 1_000;
 
     private final PriorityQueue<Exchange> exchanges =

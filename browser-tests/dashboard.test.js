@@ -735,35 +735,42 @@ test("cancels a task that has failed again since its dialog opened", async () =>
   assert.equal((await callApi("GET", "queues/failing/tasks/failing-1")).history.at(-1).detail, "paid by hand");
 });
 
-test("pauses the key of a leased task until it is cancelled or the operator stops", async () => {
+test("cancels a leased task after its attempt, also after a reload, unless an operator stops that", async () => {
   const receipt = await createLeasedTask("crashing", "debtor-2");
   await callApi("POST", "queues/crashing/tasks", { taskKey: "crashing-2", orderingKey: "debtor-2", payload: "" });
-  const isKeyPaused = async () => (await callApi("GET", "queues/crashing/keys/debtor-2")).paused;
+  const getTask = (taskKey) => callApi("GET", `queues/crashing/tasks/${taskKey}`);
+  let nextReceipt;
   await usePage(cluster.adminToken, async (page) => {
     await openCancellation(page, "crashing-1", "poison message");
     await saveScreenshot(page, "cancel-leased");
     await submitCancellation(page);
-    await clickButton(page, "Stop");
-    await readNotice(page, "was not cancelled");
-    assert.equal(await isKeyPaused(), false);
+    await clickButton(page, "Stop cancellation");
+    await readNotice(page, "an operator has stopped the cancellation");
+    assert.equal((await getTask("crashing-1")).cancellationPending, false);
 
     await clickButton(page, "Cancel task");
     assert.equal(await page.getByLabel("Reason").inputValue(), "poison message");
     await submitCancellation(page);
-    await readNotice(page, "Its key is paused");
+    await readNotice(page, "will be cancelled");
     await saveScreenshot(page, "cancel-waiting");
-    assert.equal(await isKeyPaused(), true);
     const nextLease = callApi("POST", "leases", { queues: ["crashing"], waitMillis: 20_000 });
     await failTask(receipt);
     await readNotice(page, "crashing-1 is cancelled");
-    assert.equal((await nextLease).tasks[0].taskKey, "crashing-2");
+    const [nextTask] = (await nextLease).tasks;
+    assert.equal(nextTask.taskKey, "crashing-2");
+    nextReceipt = nextTask.receipt;
 
     await openCancellation(page, "crashing-2", "");
     await submitCancellation(page);
-    await readNotice(page, "Its key is paused");
+    await readNotice(page, "will be cancelled");
     await page.reload();
-    await readNotice(page, "may have left its ordering key paused");
+    await page.getByRole("button", { name: "Stop cancellation" }).waitFor();
   });
+  await callApi("POST", "queues/crashing/tasks", { taskKey: "crashing-3", orderingKey: "debtor-2", payload: "" });
+  await failTask(nextReceipt);
+  const { tasks } = await callApi("POST", "leases", { queues: ["crashing"], waitMillis: 20_000 });
+  assert.equal(tasks[0].taskKey, "crashing-3");
+  assert.equal((await getTask("crashing-2")).state, "cancelled");
 });
 
 test("keeps an operator's pause, and cancels no task whose attempt completes", async () => {
@@ -774,8 +781,9 @@ test("keeps an operator's pause, and cancels no task whose attempt completes", a
     await submitCancellation(page);
     await readNotice(page, "will be cancelled");
     await callApi("POST", "leases/complete", { receipt });
-    assert.match(await readNotice(page, "TASK_STATE_CONFLICT"), /is COMPLETED/);
+    assert.match(await readNotice(page, "TASK_STATE_CONFLICT"), /not cancelled, because its attempt has succeeded/);
   });
+  assert.equal((await callApi("GET", "queues/finishing/tasks/finishing-1")).state, "completed");
   assert.equal((await callApi("GET", "queues/finishing/keys/debtor-3")).paused, true);
 });
 
@@ -784,12 +792,60 @@ test("keeps a pause that another operator sets during a cancellation", async () 
   await usePage(cluster.adminToken, async (page) => {
     await openCancellation(page, "frozen-1", "");
     await submitCancellation(page);
-    await readNotice(page, "Its key is paused");
+    await readNotice(page, "will be cancelled");
     await callApi("PATCH", "queues/frozen/keys/debtor-5", { paused: true });
     await failTask(receipt);
     await readNotice(page, "frozen-1 is cancelled");
   });
   assert.equal((await callApi("GET", "queues/frozen/keys/debtor-5")).paused, true);
+});
+
+test("corrects a payload to exactly the entered lines or bytes, and keeps refused input", async () => {
+  await createBlockedKey("exact", "sender-2", ["exact-1"], "unknown IBAN");
+  const lines = '{\n  "iban": "DE02/1203",\n\t"amount": 9\n}\n';
+  await usePage(cluster.adminToken, async (page) => {
+    const submitCorrection = async () => {
+      await page.getByLabel("no earlier attempt took effect").check();
+      await clickButton(page, "Correct and retry");
+    };
+    const blockAgain = async () => {
+      const [task] = (await callApi("POST", "leases", { queues: ["exact"], waitMillis: 30_000 })).tasks;
+      await callApi("POST", "leases/fail", {
+        receipt: task.receipt,
+        error: `attempt ${task.attempt}`,
+        permanent: true,
+      });
+      await page.getByText(`attempt ${task.attempt}`, { exact: true }).first().waitFor();
+      await clickButton(page, "Correct payload");
+      return task;
+    };
+    await searchText(page, "exact-1");
+    await clickButton(page, "Correct payload");
+    await page.getByLabel("New payload").pressSequentially("/");
+    assert.equal(await page.getByLabel("New payload").inputValue(), "/");
+    await page.getByLabel("New payload").fill(lines);
+    await page.getByLabel("Reason").fill("x".repeat(5_000));
+    await submitCorrection();
+    await readNotice(page, "INVALID_ARGUMENT");
+    await clickButton(page, "Correct payload");
+    assert.equal(await page.getByLabel("New payload").inputValue(), lines);
+    await page.getByLabel("Reason").fill("");
+    await submitCorrection();
+    assert.equal((await blockAgain()).payload, lines);
+
+    await page.getByLabel("New payload").fill("/wAN\nCg==");
+    await submitCorrection();
+    assert.equal(await page.locator("dialog[open] input[name=encoding]:invalid").count(), 2);
+    await page.getByLabel("Base64").check();
+    await saveScreenshot(page, "correct-payload");
+    await submitCorrection();
+    assert.equal((await blockAgain()).payloadBase64, "/wANCg==");
+
+    await page.getByLabel("New payload").fill("/wANCg==");
+    await page.getByLabel("Base64").check();
+    await submitCorrection();
+    await readNotice(page, "with the same payload and idempotency key");
+  });
 });
 
 test("cancels a leased task at once on request, or if it has no ordering key", async () => {
@@ -947,11 +1003,11 @@ test("corrects a blocked task, signals its next step, and shows its result and i
     assert.equal((await completeTask({ nextStep })).payload, "corrected IBAN");
 
     await clickButton(page, "Send signal");
-    await page.getByLabel("Payload, as text").fill("paid");
-    await page.keyboard.press("Enter");
+    await page.getByLabel("Payload", { exact: true }).fill("paid\nin full");
+    await clickButton(page.getByRole("dialog"), "Send signal");
     assert.deepEqual((await completeTask({ result: `approved ${MARKUP}` })).signal, {
       name: "settled",
-      payload: "paid",
+      payload: "paid\nin full",
     });
 
     await clickButton(page, "Show result");

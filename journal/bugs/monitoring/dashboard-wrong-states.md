@@ -29,4 +29,4 @@ A second tester (a model) found these.
 | A blank `PERMISSION_DENIED` page for a task of the token's own queue | The link named the current step, in another team's queue. | It names the step by which the task was found. Actions need the current step's queue. |
 | The focus returned to the top after a repair | The refresh replaced the button. | `focus.js` moves it to the button's successor. |
 
-The pause belongs to the browser tab: if that is closed, the key stays paused, which `FenceqTasksHeld` reports. A deferred cancellation in the broker would avoid this, but needs a stored flag that every outcome checks.
+The broker now [stores that cancellation](dashboard-cancellation-needs-its-tab.md), and the page pauses no key.

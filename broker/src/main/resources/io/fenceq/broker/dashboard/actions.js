@@ -1,7 +1,7 @@
 // What an operator can do with one queue, key or task. A change reports its result, and then reloads the page's data.
 
 import { fetchResource, getBrokerTime, getSessionSignal, sendChange } from "./api.js";
-import { cancelBetweenAttempts } from "./cancellation.js";
+import { waitForCancellation } from "./cancellation.js";
 import {
   closeDialogs,
   createReasonInput,
@@ -13,6 +13,7 @@ import {
   showSuccess,
 } from "./dialogs.js";
 import { createButton, createElement, createUserText, formatConstant, formatEntries, formatTaskCount } from "./dom.js";
+import { createPayloadInput, readPayloadFields } from "./payload-input.js";
 import { coversQueue, isActionAllowed } from "./scope.js";
 import { isFinished } from "./task-lookup.js";
 
@@ -36,7 +37,7 @@ const REPAIRS_BY_STATE = {
 /** A task that is retried passes through these without an operator. */
 const RETRY_CYCLE_STATES = ["ready", "leased", "delayed", "waiting"];
 
-/** The latest repair that has not succeeded, whose reason the task's next dialog offers again. */
+/** The latest repair that has not succeeded, whose input the task's next dialog offers again. */
 let unfinishedRepair;
 
 /** The last of `segments` names the queue or key. */
@@ -66,6 +67,7 @@ export function createPauseButton(noun, segments, isPaused, unfinishedCount) {
 export function createTaskButtons(task) {
   if (!coversQueue(task.queue)) return [];
   const repairs = task.awaitsRetry ? ["retry", "cancel"] : (REPAIRS_BY_STATE[task.state] ?? []);
+  const canStopCancellation = isActionAllowed("administer") && task.state === "leased" && task.cancellationPending;
   const hasPayload = !isFinished(task);
   return [
     isActionAllowed("read-payload") && hasPayload && createButton("Show payload", () => confirmPayloadRead(task)),
@@ -76,6 +78,7 @@ export function createTaskButtons(task) {
     ["administer", "produce"].every(isActionAllowed) &&
       task.state === "blocked" &&
       createButton("Correct payload", () => confirmCorrection(task)),
+    canStopCancellation && createButton("Stop cancellation", () => stopCancellation(task)),
     isActionAllowed("administer") &&
       repairs.map((action) =>
         createButton(REPAIR_LABELS[action], () => confirmRepair(action, task), getVariant(action)),
@@ -83,32 +86,39 @@ export function createTaskButtons(task) {
   ];
 }
 
+function sendRepair(task, fields) {
+  return sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
+    ...fields,
+    orderingKey: task.orderingKey,
+    expectedTaskId: task.taskId,
+  });
+}
+
+function getUnfinishedFields(task) {
+  const isSameTask = ["queue", "taskKey", "taskId"].every((field) => unfinishedRepair?.task[field] === task[field]);
+  return isSameTask && unfinishedRepair.session === getSessionSignal() ? unfinishedRepair.fields : {};
+}
+
 /** The repair is refused if the task has changed since it was shown. A cancellation tolerates further attempts. */
 function confirmRepair(action, task) {
   const shownSuccessors = {};
-  const session = getSessionSignal();
   const mayBeRunning = action === "cancel" && task.attempt > 0 && RETRY_CYCLE_STATES.includes(task.state);
-  const isRepeated =
-    unfinishedRepair?.session === session &&
-    ["queue", "taskKey", "taskId"].every((field) => unfinishedRepair.task[field] === task[field]);
-  const sendRepair = async (fields) => {
-    unfinishedRepair = { session, task, reason: fields.reason };
+  const repairTask = async (fields) => {
+    unfinishedRepair = { session: getSessionSignal(), task, fields };
     const allowLeased = fields.allowLeased !== undefined;
     const cancelsSuccessors = fields.successors === "cancelSuccessors";
     const scheduleAt = fields.scheduleAt && Date.parse(`${fields.scheduleAt}Z`);
-    const sendRequest = () =>
-      sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
-        ...fields,
-        ...(cancelsSuccessors && shownSuccessors),
-        ...(!mayBeRunning && { expectedState: task.state, expectedAttempt: task.attempt }),
-        action,
-        allowLeased,
-        scheduleAt,
-        orderingKey: task.orderingKey,
-        expectedTaskId: task.taskId,
-        expectedScheduleAt: task.scheduleAt,
-      });
-    const result = await (mayBeRunning && !allowLeased ? cancelBetweenAttempts(task, sendRequest) : sendRequest());
+    let result = await sendRepair(task, {
+      ...fields,
+      ...(cancelsSuccessors && shownSuccessors),
+      ...(!mayBeRunning && { expectedState: task.state, expectedAttempt: task.attempt }),
+      action,
+      allowLeased,
+      afterAttempt: mayBeRunning && !allowLeased,
+      scheduleAt,
+      expectedScheduleAt: task.scheduleAt,
+    });
+    if (result.cancellationPending) result = await waitForCancellation(result);
     unfinishedRepair = undefined;
     if (action === "reschedule" && scheduleAt <= getBrokerTime())
       return `Task ${task.taskKey} is due now, because its new time is in the past.`;
@@ -124,37 +134,52 @@ function confirmRepair(action, task) {
       action === "cancel" && createSuccessorChoice(task, shownSuccessors),
       action === "reschedule" && createTimeInput(task.scheduleAt),
       mayBeRunning && createRunningAttemptChoice(task),
-      createReasonInput("the task's history", isRepeated ? unfinishedRepair.reason : ""),
+      createReasonInput("the task's history", getUnfinishedFields(task).reason),
     ],
     createElement(`button.${getVariant(action)}`, REPAIR_LABELS[action]),
-    (fields) => runChange(() => sendRepair(fields)),
+    (fields) => runChange(() => repairTask(fields)),
   );
 }
 
+function stopCancellation(task) {
+  runChange(async () => {
+    await sendRepair(task, { action: "retry", expectedState: task.state, expectedAttempt: task.attempt });
+    return `Task ${task.taskKey} was not cancelled.`;
+  });
+}
+
 function confirmCorrection(task) {
-  const sendCorrection = async ({ payload, reason }) => {
-    const result = await sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
+  const previousFields = getUnfinishedFields(task);
+  const sendCorrection = async (fields) => {
+    unfinishedRepair = { session: getSessionSignal(), task, fields };
+    const result = await sendRepair(task, {
+      ...readPayloadFields(fields),
       action: "retry",
-      payload,
-      reason,
-      orderingKey: task.orderingKey,
-      expectedTaskId: task.taskId,
+      reason: fields.reason,
       expectedAttempt: task.attempt,
     });
-    return `Task ${task.taskKey} is ${formatConstant(result.state)}, with the new payload.`;
+    unfinishedRepair = undefined;
+    const payloadText =
+      result.correctionCount === task.correctionCount
+        ? "with the same payload and idempotency key"
+        : "with the new payload";
+    return `Task ${task.taskKey} is ${formatConstant(result.state)}, ${payloadText}.`;
   };
   showConfirmation(
     "Retry with another payload?",
     [
       describeTask(task),
-      createPayloadInput("New payload, as text", true),
-      createElement("p.muted", "The task gets a new idempotency key, so the provider treats it as a new request."),
+      createPayloadInput("New payload", previousFields, { isRequired: true }),
+      createElement(
+        "p.muted",
+        "Another payload gets a new idempotency key, so the provider treats it as a new request.",
+      ),
       createElement(
         "label.choice",
         createElement("input", { type: "checkbox", required: "" }),
         "I have confirmed that no earlier attempt took effect",
       ),
-      createReasonInput("the task's history"),
+      createReasonInput("the task's history", previousFields.reason),
     ],
     createElement("button.danger", "Correct and retry"),
     (fields) => runChange(() => sendCorrection(fields)),
@@ -163,30 +188,24 @@ function confirmCorrection(task) {
 
 function confirmSignal(task) {
   const { queue, taskKey, orderingKey, awaitedSignal } = task;
-  const sendSignal = async ({ payload }) => {
+  const sendSignal = async (fields) => {
     const segments = ["queues", queue, "tasks", taskKey, "signals", awaitedSignal];
-    const { late } = await sendChange("POST", segments, { orderingKey, payload });
+    const { late } = await sendChange("POST", segments, { orderingKey, ...readPayloadFields(fields) });
     return `Sent signal ${awaitedSignal} to task ${taskKey}${late ? ", after its step had timed out" : ""}.`;
   };
   showConfirmation(
     `Send signal ${awaitedSignal}?`,
-    [describeTask(task), createPayloadInput("Payload, as text", false)],
+    [describeTask(task), createPayloadInput("Payload", { encoding: "text" }, { isRequired: false })],
     createElement("button.primary", "Send signal"),
     (fields) => runChange(() => sendSignal(fields)),
   );
 }
 
-function createPayloadInput(label, isRequired) {
-  const input = createElement("input", { name: "payload", autocomplete: "off", required: isRequired && "" });
-  return createElement("label", label, input);
-}
-
-/** Only a pause of its ordering key keeps a task from being handed out again. */
 function createRunningAttemptChoice({ orderingKey }) {
   const input = createElement("input", { type: orderingKey ? "checkbox" : "hidden", name: "allowLeased" });
   if (!orderingKey) return createElement("p.muted", "An attempt that is running may still take effect.", input);
   return [
-    createElement("p.muted", "If an attempt is running, the key is paused until it ends. Keep this tab open."),
+    createElement("p.muted", "If an attempt is running, the task is cancelled when that ends, unless it succeeds."),
     createElement("label.choice", input, "Do not wait: the attempt may take effect, and overlap the key's next task"),
   ];
 }
@@ -219,7 +238,10 @@ function createSuccessorChoice(task, shownSuccessors) {
         ? `Cannot be cancelled with it (more than ${formatTaskCount(MAX_CANCELLED_SUCCESSORS)})`
         : `Are all cancelled too (now ${formatTaskCount(count)})`;
     },
-    (failure) => cancelText.replaceChildren("Cannot be counted. ", createUserText(formatFailure(failure))),
+    (failure) =>
+      failure.code === "PERMISSION_DENIED"
+        ? cancelText.replaceChildren("Cannot be cancelled with it (the token lacks a queue of the ordering group)")
+        : cancelText.replaceChildren("Cannot be counted. ", createUserText(formatFailure(failure))),
   );
   return [
     createElement("p.muted", "A cancelled task never runs. The later tasks of its ordering key:"),

@@ -2,7 +2,6 @@
 
 import { getBrokerTime, getToken, setToken } from "./api.js";
 import { isRepairRunning, reportInterruptedRepair } from "./bulk-repair.js";
-import { reportInterruptedCancellation } from "./cancellation.js";
 import { renderCluster, renderOverview } from "./cluster-pages.js";
 import { closeDialogs, formatFailure, hideNotice, showFailure } from "./dialogs.js";
 import { createBadge, createElement, createUserText, formatRoute, formatTime, updateNode } from "./dom.js";
@@ -181,10 +180,9 @@ signOutButton.addEventListener("click", () => {
   showContent("sign-in", createSignInForm());
   changeSession(null);
   if (wasRepairRunning) showFailure("Signing out stopped a repair, which may be partly applied.");
-  reportInterruptedCancellation();
 });
 addEventListener("keydown", (event) => {
-  if (event.key !== "/" || event.target instanceof HTMLInputElement) return;
+  if (event.key !== "/" || event.target.matches("input, textarea")) return;
   event.preventDefault();
   searchForm.elements.text.select();
 });
@@ -192,5 +190,4 @@ addEventListener("hashchange", scrollAfterNavigation);
 addEventListener("hashchange", () => loadPage(false));
 addEventListener("datachange", () => loadPage(true));
 reportInterruptedRepair();
-reportInterruptedCancellation();
 loadPage(false);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.CorrectionRecord;
+import io.fenceq.core.proto.PendingCancellation;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.proto.TaskRecord.Outcome;
 import io.fenceq.core.proto.TaskSignals;
@@ -73,6 +74,7 @@ public final class MutableTaskRecord {
     public boolean hasKeyReservation;
     public @Nullable TaskSignals signals;
     public @Nullable CorrectionRecord corrections;
+    public @Nullable PendingCancellation pendingCancellation;
     public final EventHistory history = new EventHistory();
 
     public MutableTaskRecord() {}
@@ -119,6 +121,7 @@ public final class MutableTaskRecord {
         hasKeyReservation = record.getHasKeyReservation();
         signals = record.hasSignals() ? record.getSignals() : null;
         corrections = record.hasCorrections() ? record.getCorrections() : null;
+        pendingCancellation = record.hasPendingCancellation() ? record.getPendingCancellation() : null;
         record.getHistoryList().forEach(history::addEvent);
     }
 
@@ -194,6 +197,7 @@ public final class MutableTaskRecord {
         sharedDelayStartMillis = 0;
         unconfirmedAttemptCount = 0;
         isUnconfirmed = false;
+        pendingCancellation = null;
     }
 
     void writeTo(FieldWriter output) {
@@ -251,6 +255,8 @@ public final class MutableTaskRecord {
             output.writePresentFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));
         output.writeVarint(TaskRecord.STATE_CHANGE_ID_FIELD_NUMBER, stateChangeId);
         if (corrections != null) output.writeMessage(TaskRecord.CORRECTIONS_FIELD_NUMBER, corrections);
+        if (pendingCancellation != null)
+            output.writeMessage(TaskRecord.PENDING_CANCELLATION_FIELD_NUMBER, pendingCancellation);
         if (signals != null) output.writeMessage(TaskRecord.SIGNALS_FIELD_NUMBER, signals);
         if (result != null) {
             output.writeLength(TaskRecord.RESULT_FIELD_NUMBER, result.size());

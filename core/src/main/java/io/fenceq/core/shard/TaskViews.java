@@ -94,6 +94,7 @@ public final class TaskViews {
                 .setAttempt(record.attempt)
                 .setFailureCount(record.failureCount)
                 .setAwaitsRetry(task.awaitsRetry())
+                .setCancellationPending(record.pendingCancellation != null)
                 .addAllHistory(record.history.toList());
         if (task.hasOrderingKey()) status.setOrderingKey(record.getOrderingKey());
         if (record.fairnessKey.length > 0) status.setFairnessKey(new String(record.fairnessKey, UTF_8));

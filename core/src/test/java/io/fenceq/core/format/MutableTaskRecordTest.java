@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.CorrectionRecord;
+import io.fenceq.core.proto.PendingCancellation;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.proto.TaskSignals;
 import io.fenceq.protocol.v1.TaskEvent;
@@ -58,6 +59,8 @@ class MutableTaskRecordTest {
                         TaskSignals.newBuilder().setAwaitedName(text).build();
                     case TaskRecord.CORRECTIONS_FIELD_NUMBER ->
                         CorrectionRecord.newBuilder().setCount(random.nextInt()).build();
+                    case TaskRecord.PENDING_CANCELLATION_FIELD_NUMBER ->
+                        PendingCancellation.newBuilder().setReason(text).build();
                     case TaskRecord.CONTINUATIONS_FIELD_NUMBER ->
                         List.of(Continuation.newBuilder().setQueue(text).build());
                     default ->

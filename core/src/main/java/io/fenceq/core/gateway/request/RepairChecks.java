@@ -29,6 +29,8 @@ final class RepairChecks {
         checkAction(repair.getAction(), repair.getSuccessors(), repair.getReason());
         if (repair.hasPayload() && repair.getAction() != RepairAction.RETRY)
             throw new InvalidRequestException("payload requires action=retry");
+        if (repair.getAfterAttempt() && (repair.getAction() != RepairAction.CANCEL || repair.getAllowLeased()))
+            throw new InvalidRequestException("afterAttempt requires action=cancel, and excludes allowLeased");
         checkSize("payload", repair.getPayload().size(), MAX_PAYLOAD_BYTES);
         if ((repair.hasExpectedSuccessorCount() || repair.hasMaxSuccessorId())
                 && repair.getSuccessors() != SuccessorAction.CANCEL_SUCCESSORS) {

@@ -17,6 +17,7 @@ import io.fenceq.core.format.SignalRecords;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.Continuation;
+import io.fenceq.core.proto.PendingCancellation;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ReceivedSignal;
@@ -33,6 +34,7 @@ import io.fenceq.core.shard.partition.Partitions;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.row.DataLossRow;
+import io.fenceq.core.shard.row.DeduplicationRow;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.split.Splits;
@@ -44,6 +46,7 @@ import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -60,6 +63,9 @@ import org.jspecify.annotations.Nullable;
  * afterwards, the method has changed nothing.
  */
 public final class TaskLifecycle implements DeadlineHandler {
+    /** See OrderingKey.recently_cancelled. */
+    public static final long CANCELLATION_WINDOW_MILLIS = Duration.ofMinutes(15).toMillis();
+
     private static final int MAX_PREFETCHED_BODY_BYTES = 4 << 10;
     private static final int MAX_EXTENSION_IDS = 32;
 
@@ -138,6 +144,7 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     public void startAttempt(TaskRow task, Pull pull) {
         checkState(task.getState() == TaskState.READY, "leasing a task in state %s", task.getState());
+        checkState(task.record.pendingCancellation == null, "leasing the cancelled taskId=%s", task.record.taskId);
         long leaseMillis = pull.getLeaseMillis() > 0
                 ? pull.getLeaseMillis()
                 : getSettings(task).getLeaseMillis();
@@ -276,6 +283,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         record.isUnconfirmed = false;
         record.runAt = 0;
         record.corrections = null;
+        record.pendingCancellation = null;
         replaceBody(task, TaskBody.newBuilder().setPayload(step.getPayload()).putAllHeaders(step.getHeadersMap()));
 
         record.signals =
@@ -356,7 +364,36 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     @Override
     public void endDelay(Operation operation, TaskRow task) {
-        if (requireKey(operation, task)) makeRunnable(task, 0);
+        if (task.record.pendingCancellation != null)
+            continueCancellation(operation, task, task.record.pendingCancellation);
+        else if (requireKey(operation, task)) makeRunnable(task, 0);
+    }
+
+    /** Sets or, with null, withdraws what happens to a leased task unless its attempt completes the step. */
+    public void setPendingCancellation(TaskRow task, @Nullable PendingCancellation cancellation) {
+        checkState(task.getState() == TaskState.LEASED, "a pending cancellation in state %s", task.getState());
+        task.record.pendingCancellation = cancellation;
+        // The lease budget must count the changed record.
+        setState(task, TaskState.LEASED, task.record.deadlineMillis);
+    }
+
+    /** Cancels one successor at a time, and last the task, which holds the key until then. */
+    private void continueCancellation(Operation operation, TaskRow task, PendingCancellation cancellation) {
+        DeduplicationRow window = task.hasOrderingKey()
+                ? operation.requireDeduplication(RowKeys.forKeyCancellation(task.record.getKeyRow()))
+                : null;
+        if (!requireKeyRelease(operation, task)) return;
+        KeyRow key = findKey(task);
+        IndexEntry successor = key == null || key.successorCount == 0
+                ? null
+                : key.getSuccessors().peekFirst();
+        if (successor != null && successor.taskId() < cancellation.getSuccessorIdLimit()) {
+            cancelTask(getLoadedTask(successor), cancellation.getReason(), cancellation.getActor());
+            makeRunnable(task, 0);
+            return;
+        }
+        if (window != null) window.openWindow(task, CANCELLATION_WINDOW_MILLIS);
+        cancelTask(task, cancellation.getReason(), cancellation.getActor());
     }
 
     @Override
@@ -570,6 +607,12 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     /** Lets a task that holds its key, or has none, run from {@code dueMillis} on. */
     private void makeRunnable(TaskRow task, long dueMillis) {
+        if (task.record.pendingCancellation != null) {
+            // The timer reads the rows that the cancellation needs.
+            if (task.record.outcome == Outcome.OPEN) task.record.outcome = Outcome.CLOSED;
+            setState(task, TaskState.DELAYED, toDeadline(1));
+            return;
+        }
         KeyRow key = findKey(task);
         boolean awaitsRunAt = task.record.runAt != 0 && task.record.runAt > storage.context.getWallMillis();
         long deadlineMillis = partitions.getPartition(task).sharedDelay.getDueMillis(task, dueMillis);
@@ -595,7 +638,7 @@ public final class TaskLifecycle implements DeadlineHandler {
     }
 
     private void applyRetryPolicy(TaskRow task, boolean isFinal, long retryDelayMillis) {
-        if (!isFinal) {
+        if (!isFinal || task.record.pendingCancellation != null) {
             partitions
                     .getPartition(task)
                     .recordRetriedFailure(task.record.taskId, task.record.failureCount, retryDelayMillis);

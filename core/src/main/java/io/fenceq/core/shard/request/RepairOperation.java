@@ -4,9 +4,11 @@ import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.proto.PendingCancellation;
 import io.fenceq.core.shard.CallerChecks;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
+import io.fenceq.core.shard.lifecycle.TaskLifecycle;
 import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.DeduplicationRow;
@@ -19,7 +21,6 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ReadResult;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -28,10 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** An operator's retry, correction, cancellation, redrive or rescheduling of one task. */
 final class RepairOperation extends TaskKeyOperation {
     private static final int MAX_CANCELLED_SUCCESSORS = 1_000;
-
-    /** See OrderingKey.recently_cancelled. */
-    private static final long CANCELLATION_WINDOW_MILLIS =
-            Duration.ofMinutes(15).toMillis();
 
     private final RepairTaskRequest repair;
     private long scannedSuccessorVersion = -1;
@@ -75,7 +72,8 @@ final class RepairOperation extends TaskKeyOperation {
         switch (repair.getAction()) {
             case RETRY -> {
                 String actor = request.getCaller().getName();
-                if (repair.hasPayload())
+                if (task.getState() == TaskState.LEASED) shard.lifecycle.setPendingCancellation(task, null);
+                else if (repair.hasPayload())
                     shard.lifecycle.correctTask(this, task, repair.getPayload(), repair.getReason(), actor);
                 else shard.lifecycle.retryTask(this, task, repair.getReason(), actor);
             }
@@ -142,14 +140,16 @@ final class RepairOperation extends TaskKeyOperation {
         if (repair.hasPayload() && state != TaskState.BLOCKED) return "only a blocked task can get another payload";
         return switch (repair.getAction()) {
             case RETRY ->
-                state == TaskState.BLOCKED || task.awaitsRetry()
+                state == TaskState.BLOCKED
+                                || task.awaitsRetry()
+                                || (state == TaskState.LEASED && task.record.pendingCancellation != null)
                         ? null
                         : "only a task that is blocked or awaits a retry can be retried";
             case RESCHEDULE, RUN_NOW ->
                 task.isScheduled() ? null : "only a scheduled task can be rescheduled or run now";
             case REDRIVE -> state == TaskState.DEAD_LETTERED ? null : "only a dead-lettered task can be redriven";
             default ->
-                (state == TaskState.LEASED && !repair.getAllowLeased()) || task.isRetired()
+                (state == TaskState.LEASED && !repair.getAllowLeased() && !repair.getAfterAttempt()) || task.isRetired()
                         ? "a leased, completed or cancelled task cannot be cancelled"
                         : null;
         };
@@ -168,11 +168,25 @@ final class RepairOperation extends TaskKeyOperation {
                 && repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS;
         boolean canCancel = includesSuccessors ? cancelSuccessors(task) : shard.lifecycle.requireKeyRelease(this, task);
         if (!canCancel) return false;
-        if (cancellation != null) cancellation.openWindow(task, CANCELLATION_WINDOW_MILLIS);
+        if (isDeferred(task)) {
+            shard.lifecycle.setPendingCancellation(
+                    task,
+                    PendingCancellation.newBuilder()
+                            .setReason(repair.getReason())
+                            .setActor(request.getCaller().getName())
+                            .setSuccessorIdLimit(includesSuccessors ? shard.tenure.getTaskIdLimit() : 0)
+                            .build());
+            return true;
+        }
+        if (cancellation != null) cancellation.openWindow(task, TaskLifecycle.CANCELLATION_WINDOW_MILLIS);
         if (originPurge != null) originPurge.recordPurgedStep(task);
         task.record.isPurged = isPurge;
         shard.lifecycle.cancelTask(task, repair.getReason(), request.getCaller().getName());
         return true;
+    }
+
+    private boolean isDeferred(TaskRow task) {
+        return repair.getAfterAttempt() && task.getState() == TaskState.LEASED;
     }
 
     /** Returns null in a repair by filter, and unless {@code task} is the current task of an ordering key. */
@@ -237,6 +251,7 @@ final class RepairOperation extends TaskKeyOperation {
             return false;
         }
         if (!checkExpectedSuccessors(successors)) return false;
+        if (isDeferred(task)) return true;
         String actor = request.getCaller().getName();
         for (TaskRow successor : successors.subList(0, selectedCount))
             shard.lifecycle.cancelTask(successor, repair.getReason(), actor);

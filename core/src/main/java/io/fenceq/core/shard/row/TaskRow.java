@@ -198,7 +198,9 @@ public final class TaskRow extends DigestRow {
 
     /** Returns whether the task is delayed after an attempt of its current step. */
     public boolean awaitsRetry() {
-        return getState() == TaskState.DELAYED && record.attempt > record.skippedAttemptCount;
+        return getState() == TaskState.DELAYED
+                && record.attempt > record.skippedAttemptCount
+                && record.pendingCancellation == null;
     }
 
     /** Returns WAITING or READY if the store has the task in that state before its first attempt, and otherwise null. */
@@ -289,6 +291,7 @@ public final class TaskRow extends DigestRow {
                 + record.fairnessKey.length
                 + record.history.countCharacters();
         if (record.signals != null) charCount += record.signals.getSerializedSize() / Character.BYTES;
+        if (record.pendingCancellation != null) charCount += record.pendingCancellation.getSerializedSize();
         int eventCount = record.history.size();
         int continuationCount = record.continuations.size();
         for (int index = 0; index < continuationCount; index++)
@@ -469,6 +472,7 @@ public final class TaskRow extends DigestRow {
         int byteCount = 2 * (record.taskKey.length + record.orderingKey.length + record.fairnessKey.length)
                 + record.history.countEncodedBytes();
         if (record.result != null) byteCount += record.result.size();
+        if (record.pendingCancellation != null) byteCount += record.pendingCancellation.getSerializedSize();
         if (record.signals != null) byteCount += record.signals.getSerializedSize();
         for (int index = 0; index < record.continuations.size(); index++)
             byteCount += CodedOutputStream.computeMessageSize(

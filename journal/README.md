@@ -78,6 +78,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | The store | Subject |
 |---|---|
 | [The Raft library, and what surrounds it](raft-library.md) | The choice of library, and the log below it |
+| [Recovery of moved shards](recovery-of-moved-shards.md) | Dropping a slot only with proof, one recovery at a time, and the replay across sets |
 | [Replicas that lose acknowledged data](raft-recovery.md) | Empty and outdated disks |
 | [Replacing a replica under load](catch-up.md) | Copying a checkpoint while writes continue |
 | [The path of a commit](commit-path.md) | The latency around the fsync |

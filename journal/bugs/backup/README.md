@@ -15,6 +15,7 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [A mistyped backup name fixed a database's shard count](mistyped-backup-fixed-shard-count.md)
 - [A PostgreSQL backup of large tasks exhausted the heap](backup-of-large-tasks.md)
 - [A reconciled queue lost its labels (partly open)](reconciliation-drops-labels.md)
+- [A recovered standby lost tasks in a switchover](recovered-standby-loses-tasks.md)
 - [A refused promotion left a database with one shard](refused-promotion-created-cluster.md)
 - [A refused restore let a secure local cluster start without tokens](refused-restore-drops-secure-flag.md)
 - [A refused restore migrated a running database](refused-restore-migrated-database.md)
@@ -40,4 +41,5 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [`cluster up --restore` refused other shard counts](restore-of-other-shard-count.md)
 - [Every backup failed while a commit took over 1 s](backup-with-slow-commits.md)
 - [Planned operations gave a follower a gap](gap-from-lost-hold.md)
+- [Referrals between split groups raised epochs faster than the clock](split-referrals-outrun-clock.md)
 - [The backup of a reloaded dump had the time of the server's start](backup-time-of-reloaded-dump.md)

@@ -19,6 +19,7 @@ Detecting corrupt, copied or rolled-back data of a store node. The [journal](../
 - [A store whose group directories were deleted started empty](deleted-group-directories.md)
 - [A zeroed archive footer stopped a node without naming the file](zeroed-archive-footer.md)
 - [`chmod -R` made intact replicas suspect](chmod-makes-replicas-suspect.md)
+- [Copies from before the first entry resumed as a new store](copies-from-before-first-entry.md)
 - [Expired events stayed on disk while another feed of their shard was busy](expired-events-behind-busy-feed.md)
 - [Restarts after a move of all volumes needed an operator](restart-after-survey-of-copies.md)
 - [Restarts filled the disk](restarts-fill-the-disk.md)

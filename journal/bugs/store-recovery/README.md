@@ -2,6 +2,7 @@
 
 `store recover`, and lost disks that return. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [A copy of an abandoned history replaced shards of an intact set](abandoned-history-replaces-intact-set.md)
 - [A duplicate let the rest of its batch pass a recovery](duplicate-leads-batch-past-recovery.md)
 - [A group reused task IDs after the catalog lost its deletion](lost-deletion-reuses-task-ids.md)
 - [A group that was deleted after a recovery reused task IDs](deletion-after-recovery-reuses-task-ids.md)
@@ -11,6 +12,11 @@
 - [A lost disk that returned after a recovery kept its state](lost-disk-returns.md)
 - [A lost disk that started first voted after a recovery (partly open)](lost-disk-starts-first.md)
 - [A recovered replica exited once more](recovered-replica-exits-again.md)
+- [A recovered shard recorded no feed events](recovered-shard-records-no-events.md)
+- [A recovery of store nodes started no replay](recovery-starts-no-replay.md)
+- [A repeated recovery did not list the shards that it had emptied](repeated-recovery-omits-emptied-shards.md)
 - [A state beyond the longest log survived a recovery](state-beyond-log.md)
 - [`store recover` never finished after a replica move](recover-after-replica-move.md)
 - [`store recover` refused a majority with corrupt logs](recover-with-corrupt-logs.md)
+- [Overlapping recoveries left slots that replaced live shards](overlapping-recoveries.md)
+- [Recovering an added set erased set 0](added-set-erases-set-0.md)

@@ -15,6 +15,7 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.FeedCursorState;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GroupEvent;
 import io.fenceq.protocol.v1.LeasedTask;
@@ -216,6 +217,34 @@ class ChangeFeedTest {
         broker.assertFails(ErrorCode.HISTORY_CHANGED, createListing(""));
         cursor = "";
         assertEquals(List.of("ENQUEUED a", "ENQUEUED c", "ENQUEUED d"), readEvents());
+    }
+
+    @Test
+    void shardRegainsLostSettingsFromTheCatalog() {
+        setRetention(0);
+        for (int account = 0; account < 12; account++)
+            broker.enqueueTasks("charges", "account-" + account, "early" + account);
+        var snapshot = broker.takeSnapshot();
+        setRetention(80_000);
+        broker.restoreShards(snapshot, shard -> shard != Context.CATALOG_SHARD);
+
+        for (int account = 0; account < 12; account++)
+            broker.enqueueTasks("charges", "account-" + account, "a" + account);
+
+        assertEquals(12, readEvents().size());
+    }
+
+    /** The recovery's start of a replay is its only write to the intact catalog. */
+    @Test
+    void emptiedShardRegainsTheSettingsWithItsPartition() {
+        broker.restartWithWrites(broker.convertSnapshot(
+                (key, value) -> key[0] == RowKeys.CATALOG ? RestoredRows.convertValueInPlace(key, value) : value));
+        broker.restoreShards(List.of(), shard -> shard != Context.CATALOG_SHARD);
+
+        for (int account = 0; account < 12; account++)
+            broker.enqueueTasks("charges", "account-" + account, "a" + account);
+
+        assertEquals(12, readEvents().size());
     }
 
     @Test

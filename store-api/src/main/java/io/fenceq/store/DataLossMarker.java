@@ -27,13 +27,23 @@ public record DataLossMarker(long epoch, long historyId) {
         return new byte[] {0};
     }
 
+    /** Returns the key of the row with which a broker replaces the marker before it serves the shard. */
+    public static byte[] createServedKey() {
+        return new byte[] {0, 1};
+    }
+
     /**
      * Returns the operations that take over from {@code lease}, raise its epoch to {@code epoch} and write the marker.
      * {@code historyId} is also the ID of their owner.
      */
     public static List<WriteOperation> createOperations(int shard, LeaseRecord lease, long historyId, long epoch) {
+        return createOperations(shard, lease, historyId, epoch, new Mutations.Builder());
+    }
+
+    /** The marker's commit also has {@code mutations}. */
+    static List<WriteOperation> createOperations(
+            int shard, LeaseRecord lease, long historyId, long epoch, Mutations.Builder mutations) {
         if (historyId == NO_HISTORY_ID) throw new IllegalArgumentException("historyId=" + historyId + " is reserved");
-        Mutations.Builder mutations = new Mutations.Builder();
         mutations.put(createKey(), new DataLossMarker(epoch, historyId).encode(), Mutations.NEVER_EXPIRES);
         return List.of(
                 new WriteOperation.AcquireLease(shard, historyId, lease.epoch(), OWNER_NAME, 0),

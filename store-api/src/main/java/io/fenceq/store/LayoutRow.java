@@ -2,7 +2,6 @@ package io.fenceq.store;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +27,16 @@ public final class LayoutRow {
         return new WriteOperation.AcquireLease(SLOT, clusterId, 0, "", 0);
     }
 
+    /** Returns the commit that tells a bound set where the other sets of {@code initial} are, unless it has an earlier commit. */
+    public static WriteOperation createInitialCopy(StoreLayout initial) {
+        return createCommit(createInitialKey(), initial, 1, 1);
+    }
+
+    /** Returns the initial layout as the first broker of the one set of {@code store} knew it, or null. */
+    public static @Nullable StoreLayout findInitialCopy(SlotStore store) throws IOException, InterruptedException {
+        return findLayout(store, 0, store.readLease(getLocation(store.getLayout(), 0)), createInitialKey());
+    }
+
     public static boolean isBoundToOtherStore(LeaseRecord lease, long clusterId) {
         return lease.epoch() != 0 && lease.owner() != clusterId;
     }
@@ -51,7 +60,7 @@ public final class LayoutRow {
                 return current;
             }
             // The store ignores this commit if another one has taken its sequence.
-            commitLayout(store, 0, lease, changed.withVersion(current.version() + 1));
+            commitLayout(store, 0, lease, changed.withVersion(Math.max(changed.version(), current.version() + 1)));
         }
     }
 
@@ -85,21 +94,42 @@ public final class LayoutRow {
         return new ShardLocation(setIndex * layout.groupsPerSet(), SLOT);
     }
 
-    private static @Nullable StoreLayout findLayout(SlotStore store, int setIndex, LeaseRecord lease)
+    /** Returns the row of the set with {@code setIndex} in a state that includes {@code lease}, or null if it has none. */
+    public static @Nullable StoreLayout findLayout(SlotStore store, int setIndex, LeaseRecord lease)
             throws IOException, InterruptedException {
-        if (lease.lastSequence() == 0) return null;
-        byte[] value = store.readValue(getLocation(store.getLayout(), setIndex), lease, createKey());
-        return LayoutCodec.decode(Objects.requireNonNull(value));
+        return findLayout(store, setIndex, lease, createKey());
     }
 
-    private static void commitLayout(SlotStore store, int setIndex, LeaseRecord lease, StoreLayout layout)
+    private static @Nullable StoreLayout findLayout(SlotStore store, int setIndex, LeaseRecord lease, byte[] key)
             throws IOException, InterruptedException {
-        var row = new Mutations.Builder();
-        row.put(createKey(), LayoutCodec.encode(layout), Mutations.NEVER_EXPIRES);
-        var commit = new WriteOperation.Commit(SLOT, layout.clusterId(), 1, lease.lastSequence() + 1, 0, row.build());
+        if (lease.lastSequence() == 0) return null;
+        byte[] value = store.readValue(getLocation(store.getLayout(), setIndex), lease, key);
+        return value == null ? null : LayoutCodec.decode(value);
+    }
+
+    /**
+     * Has no effect unless the slot still has {@code lease}, so the caller must read the row again. The epoch is at least the version,
+     * which fences a late commit from before a recovery, even if the set has lost commits and has reached its sequence again.
+     */
+    public static void commitLayout(SlotStore store, int setIndex, LeaseRecord lease, StoreLayout layout)
+            throws IOException, InterruptedException {
+        WriteOperation commit =
+                createCommit(createKey(), layout, Math.max(lease.epoch(), layout.version()), lease.lastSequence() + 1);
         List<WriteResult> results =
                 store.write(getLocation(layout, setIndex).group(), List.of(createBinding(layout.clusterId()), commit));
-        if (!(results.get(1) instanceof WriteResult.Committed))
+        if (results.get(1) instanceof WriteResult.Fenced fenced
+                && isBoundToOtherStore(fenced.lease(), layout.clusterId()))
             throw new IOException("replica set " + setIndex + " belongs to another store");
+    }
+
+    private static WriteOperation createCommit(byte[] key, StoreLayout layout, long epoch, long sequence) {
+        var row = new Mutations.Builder();
+        row.put(key, LayoutCodec.encode(layout), Mutations.NEVER_EXPIRES);
+        return new WriteOperation.Commit(SLOT, layout.clusterId(), epoch, sequence, 0, row.build());
+    }
+
+    /** Sorts after {@link #createKey}, so the slot's first row is its latest layout. */
+    private static byte[] createInitialKey() {
+        return new byte[] {'s', 'e', 't', 's'};
     }
 }

@@ -31,4 +31,9 @@ public record LeaseRecord(
     public static long deriveEpochFromClock(long wallMillis) {
         return wallMillis - CLOCK_ORIGIN_MILLIS;
     }
+
+    /** The inverse of {@link #deriveEpochFromClock}. */
+    public static Instant deriveTimeFromEpoch(long epoch) {
+        return Instant.ofEpochMilli(CLOCK_ORIGIN_MILLIS + epoch);
+    }
 }

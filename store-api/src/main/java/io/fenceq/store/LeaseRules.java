@@ -29,7 +29,10 @@ public final class LeaseRules {
     }
 
     public static ReadDecision decideRead(LeaseRecord lease, ReadOperation operation) {
-        if (lease.tenureEpoch() > operation.tenureEpoch() || Seals.isSealed(lease)) return ReadDecision.FENCED;
+        boolean isClosed = operation.tenureEpoch() == ReadOperation.INSPECTION_EPOCH
+                ? Seals.isDropped(lease)
+                : Seals.isSealed(lease);
+        if (lease.tenureEpoch() > operation.tenureEpoch() || isClosed) return ReadDecision.FENCED;
         return lease.lastSequence() < operation.minSequence() ? ReadDecision.NOT_APPLIED : ReadDecision.SERVE;
     }
 

@@ -9,6 +9,9 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent") // Keys are passed without copying, and operations are never compared.
 public sealed interface ReadOperation {
+    /** The only {@code tenureEpoch} that can read a sealed slot, whose rows may be outdated. No lease has it. */
+    long INSPECTION_EPOCH = Long.MAX_VALUE - 1;
+
     int shard();
 
     long tenureEpoch();

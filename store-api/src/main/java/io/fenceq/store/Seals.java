@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A <i>freeze</i> is an ordinary lease, which brokers leave to its owner for a short time.
- *   <li>A <i>seal</i> names the shard's next location. The slot accepts no further commit or acquisition, and only the shard stream reads it.
+ *   <li>A <i>seal</i> names the shard's next location. The slot accepts no further commit or acquisition, and only commands read it.
+ *       A seal without a target keeps rows that a recovery has found in none of the shard's later states.
  *   <li>A <i>drop</i> also expires all rows. It keeps the target of an earlier seal, and otherwise has none.
  * </ul>
  */
@@ -32,6 +33,10 @@ public final class Seals {
 
     public static WriteOperation createSeal(int slot, long expectedEpoch, ShardLocation target) {
         return new WriteOperation.AcquireLease(slot, OWNER, expectedEpoch, SEAL_NAME, target.encode());
+    }
+
+    public static WriteOperation createSealWithoutTarget(int slot, long expectedEpoch) {
+        return new WriteOperation.AcquireLease(slot, OWNER, expectedEpoch, SEAL_NAME, NO_TARGET);
     }
 
     public static WriteOperation createDrop(int slot, long expectedEpoch) {

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Seals seal}. The groups are numbered set by set, so those of a removed set are unused.
  *
  * @param clusterId random; distinguishes this cluster's nodes from another's
- * @param version 0 for the layout with which the store was created, which is not stored; each change adds 1
+ * @param version 0 for the layout with which the store was created, which is not stored; each change adds 1, and a recovery raises it to the clock's epoch
  * @param initialGroupCount the group count of version 0
  * @param sets ordered by index
- * @param moverId identifies the last command that has changed the sets; earlier ones stop
+ * @param moverId identifies the last command that has changed the sets; earlier ones stop. It is negative during a recovery.
  */
 public record StoreLayout(
         long clusterId,
@@ -130,6 +130,11 @@ public record StoreLayout(
         return (int) listUnfinishedMoves().stream()
                 .filter(move -> getSetIndex(end.apply(move).group()) == setIndex)
                 .count();
+    }
+
+    /** Returns whether a recovery holds the layout, which only another recovery may then take over. */
+    public boolean isRecovering() {
+        return moverId < 0;
     }
 
     public StoreLayout withVersion(long newVersion) {

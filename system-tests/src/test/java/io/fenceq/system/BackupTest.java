@@ -263,6 +263,12 @@ class BackupTest {
             cluster.restartNode("broker-0");
             cluster.waitUntilSettled(Duration.ofMinutes(2));
             queues.checkUnchanged();
+            assertTrue(queues.isPaused("main"));
+            runCommand(
+                            "backup",
+                            "resume",
+                            "--address=" + cluster.getHttpAddresses().get(0))
+                    .assertSuccess("The replay has ended");
 
             LeasedTask rerun = queues.runTask("main", "ready");
             assertEquals(lostAttempt.getTaskId(), rerun.getTaskId());

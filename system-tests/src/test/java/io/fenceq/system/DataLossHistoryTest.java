@@ -248,7 +248,7 @@ class DataLossHistoryTest {
         for (Replica replica : set.subList(1, set.size())) replica.deleteData();
         cluster.startStoppedNodes();
         runCommand("store", "recover", addressOption, "--accept-data-loss").assertSuccess("has recovered");
-        cluster.startBroker();
+        startBrokerAndEndReplay();
         return loss;
     }
 
@@ -278,8 +278,21 @@ class DataLossHistoryTest {
         assertTrue(refusal.output().contains("must list every replica"), refusal.output());
         runCommand("store", "recover", "--address=" + joinAddresses(set), "--accept-data-loss")
                 .assertSuccess("has recovered");
-        cluster.startBroker();
+        startBrokerAndEndReplay();
         return loss;
+    }
+
+    /** No shard of any set hands out a task before that. */
+    private void startBrokerAndEndReplay() throws Exception {
+        cluster.startBroker();
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("q*").setMaxTasks(1).setWaitMillis(200);
+        Response response = sendRequest(poll.build());
+        assertTrue(response.hasLeaseTasks() && response.getLeaseTasks().getTasksCount() == 0, response::toString);
+        assertTrue(client.getAdmin()
+                .listQueues("")
+                .allMatch(queue -> queue.getSettings().getPaused()));
+        runCommand("backup", "resume", "--address=" + cluster.brokerAddress).assertSuccess("The replay has ended");
     }
 
     private DataLoss restoreBackup() throws Exception {

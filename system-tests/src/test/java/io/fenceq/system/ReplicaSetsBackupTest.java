@@ -99,7 +99,8 @@ class ReplicaSetsBackupTest {
         runWithTls("store", "recover", "--address=" + oldAddresses.get(1), "--outdated-copies", "--accept-data-loss")
                 .assertSuccess("has recovered");
         assertRowsPresent(oldStore);
-        assertEquals(1, readLease(oldStore, 0).epoch());
+        // The intact catalog is only acquired, for the start of the replay.
+        assertEquals(2, readLease(oldStore, 0).epoch());
         assertTrue(readLease(oldStore, 1).epoch() > Integer.MAX_VALUE);
     }
 

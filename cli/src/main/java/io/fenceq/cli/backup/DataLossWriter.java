@@ -9,6 +9,9 @@ import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardHistory;
+import io.fenceq.store.ShardLocation;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreExporter;
 import io.fenceq.store.WriteOperation;
@@ -16,7 +19,11 @@ import io.fenceq.store.WriteResult;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -32,35 +39,57 @@ public final class DataLossWriter {
 
     private DataLossWriter() {}
 
-    public static void markShards(Function<EventLoop, CompletableFuture<Store>> connector, IntPredicate isShardAffected)
-            throws IOException, InterruptedException {
-        try (var writer = new BlockingWriter(connector)) {
-            markShards(writer, listShards(writer, isShardAffected));
-        }
-    }
-
-    /** Gives a store the state of a restore from its own rows: it also pauses every queue, and starts a replay. */
+    /** Gives a store the state of a restore from its own rows. */
     public static void restoreInPlace(Function<EventLoop, CompletableFuture<Store>> connector)
             throws IOException, InterruptedException {
         try (var writer = new BlockingWriter(connector)) {
-            int[] shards = listShards(writer, shard -> true);
-            // A wrong clock must fail before the first change.
-            for (int shard : shards) deriveEpochAbove(writer.readLease(shard).epoch() + 2);
-            for (int shard : shards) pauseQueues(writer, shard);
-            markShards(writer, shards);
+            restoreInPlace(writer, shard -> true, shard -> true, createRandomId());
         }
     }
 
-    /** Returns whether the last write of each affected shard is a marker. */
-    public static boolean isMarkedAndUnused(
-            Function<EventLoop, CompletableFuture<Store>> connector, IntPredicate isShardAffected)
+    /**
+     * Marks the affected shards, and pauses the queues in all reachable ones, which starts a replay. A shard that has just been marked
+     * with {@code historyId} keeps that marker.
+     */
+    public static void restoreInPlace(
+            BlockingWriter writer, IntPredicate isShardAffected, IntPredicate isShardReachable, long historyId)
             throws IOException, InterruptedException {
-        try (var writer = new BlockingWriter(connector)) {
-            for (int shard : listShards(writer, isShardAffected)) {
-                if (!DataLossMarker.isLastWrite(writer.readLease(shard))) return false;
-            }
-            return true;
+        int[] shards = listShards(writer, isShardReachable);
+        // A wrong clock must fail before the first change.
+        for (LeaseRecord lease : readLeases(writer, isShardAffected).values()) {
+            if (lease.owner() != historyId) deriveEpochAbove(lease.epoch() + 1);
         }
+        for (int shard : shards) {
+            LeaseRecord lease = writer.readLease(shard);
+            if (lease.owner() != historyId && isShardAffected.test(shard)) {
+                lease = markShard(writer, shard, lease, historyId);
+            } else if (lease.owner() != historyId) {
+                if (lease.lastSequence() == 0) continue;
+                // A broker that still runs leaves a frozen shard to this process.
+                lease = writer.writeOperation(
+                                Seals.createFreeze(shard, createRandomId(), lease.epoch()), WriteResult.Acquired.class)
+                        .lease();
+            }
+            pauseQueues(writer, shard, lease, lease.lastSequence());
+        }
+    }
+
+    /** Returns the history of each selected shard, by its number. */
+    public static SortedMap<Integer, ShardHistory> readHistories(BlockingWriter writer, IntPredicate isShardSelected)
+            throws IOException, InterruptedException {
+        SortedMap<Integer, ShardHistory> historiesByShard = new TreeMap<>();
+        for (var slot : readLeases(writer, isShardSelected).entrySet()) {
+            int shard = writer.getLayout().getShardOfSlot(slot.getKey().slot());
+            historiesByShard.put(shard, readHistory(writer, shard, slot.getValue()));
+        }
+        return historiesByShard;
+    }
+
+    /** Returns whether each affected shard has the marker of a recovery, and no broker has served it since. */
+    public static boolean isMarkedAndUnused(BlockingWriter writer, IntPredicate isShardAffected)
+            throws IOException, InterruptedException {
+        return readHistories(writer, isShardAffected).values().stream()
+                .allMatch(history -> history.isMarked() && !history.hasUnknownOrigin());
     }
 
     /** Returns the epoch of the current time. Throws unless that is above {@code storedEpoch}. */
@@ -84,25 +113,28 @@ public final class DataLossWriter {
                 .toArray();
     }
 
-    private static void markShards(BlockingWriter writer, int[] shards) throws IOException, InterruptedException {
-        long historyId = createRandomId();
-        for (int shard : shards) {
-            LeaseRecord lease = writer.readLease(shard);
-            long epoch = deriveEpochAbove(lease.epoch() + 1);
-            for (WriteResult result :
-                    writer.writeOperations(DataLossMarker.createOperations(shard, lease, historyId, epoch))) {
-                if (result instanceof WriteResult.Fenced)
-                    throw new IOException("another process has written to shard " + shard + ": " + result);
-            }
-        }
+    private static Map<ShardLocation, LeaseRecord> readLeases(BlockingWriter writer, IntPredicate isShardSelected)
+            throws IOException, InterruptedException {
+        return writer.getSlotStore()
+                .readLeases(Arrays.stream(listShards(writer, isShardSelected))
+                        .mapToObj(writer.getLayout()::getLocation)
+                        .toList());
     }
 
-    private static void pauseQueues(BlockingWriter writer, int shard) throws IOException, InterruptedException {
-        var acquisition = new WriteOperation.AcquireLease(
-                shard, createRandomId(), writer.readLease(shard).epoch(), DataLossMarker.OWNER_NAME, 0);
-        LeaseRecord lease =
-                writer.writeOperation(acquisition, WriteResult.Acquired.class).lease();
-        pauseQueues(writer, shard, lease, lease.lastSequence());
+    private static ShardHistory readHistory(BlockingWriter writer, int shard, LeaseRecord lease)
+            throws IOException, InterruptedException {
+        ShardHistory history = ShardHistory.readHistory(
+                writer.getSlotStore(), writer.getLayout().getLocation(shard), lease);
+        if (history == null) throw new IOException("shard " + shard + " is not at its location in the layout");
+        return history;
+    }
+
+    /** Returns the lease after the marker. */
+    private static LeaseRecord markShard(BlockingWriter writer, int shard, LeaseRecord lease, long historyId)
+            throws IOException, InterruptedException {
+        ShardLocation location = writer.getLayout().getLocation(shard);
+        return readHistory(writer, shard, lease)
+                .writeMarker(writer.getSlotStore(), location, lease, historyId, deriveEpochAbove(lease.epoch() + 1));
     }
 
     /** The caller holds {@code lease}, and has committed {@code lastSequence}. Returns the sequence of the last commit. */

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * records its shard's position in the backup, so any process can continue, and none applies a mutation twice. See journal/standby.md.
  */
 final class Standby {
+    /** Until its promotion, a shard's epoch counts its acquisitions. Only a recovery raises it beyond this, to the clock's. */
+    private static final long MAX_EPOCH = Integer.MAX_VALUE;
+
     private final ShardTenures tenures;
     private final SegmentDirectory directory;
     private final List<StandbyRecord.Builder> recordsByShard = new ArrayList<>();
@@ -162,6 +165,7 @@ final class Standby {
     private void readRecords() throws IOException, InterruptedException {
         recordsByShard.clear();
         boolean hasFinishedShard = false;
+        boolean hasRecoveredShard = false;
         for (Optional<FormatRecord> row : tenures.readFormats()) {
             FormatRecord format = row.orElse(FormatRecord.getDefaultInstance());
             StandbyRecord.Builder record = format.getStandby().toBuilder();
@@ -169,6 +173,8 @@ final class Standby {
             if (!RestoredRows.isUnfinished(format)) {
                 record.setSourceFormat(format);
                 hasFinishedShard = true;
+            } else {
+                hasRecoveredShard |= tenures.getLease(recordsByShard.size()).epoch() > MAX_EPOCH;
             }
             recordsByShard.add(record);
         }
@@ -181,6 +187,11 @@ final class Standby {
                     "this standby has been promoted, but shard 0 has returned to a time before that, so the backup would"
                             + " overwrite the newer rows of other shards; nothing was changed. Recover replica set 0 from a later copy or from"
                             + " empty disks, or restore a backup of the promoted cluster into a new store");
+        }
+        // Only shard 0 records how far all shards have got, so nothing tells which segments a recovered shard lacks.
+        if (hasRecoveredShard && exists()) {
+            throw new IOException("this standby has been recovered, and may lack segments; nothing was changed."
+                    + " Run `fenceq backup restore --follow` on a new store");
         }
     }
 

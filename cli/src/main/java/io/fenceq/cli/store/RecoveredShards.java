@@ -1,23 +1,41 @@
 package io.fenceq.cli.store;
 
+import static java.time.ZoneOffset.UTC;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fenceq.cli.backup.BlockingWriter;
 import io.fenceq.cli.backup.DataLossWriter;
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReplicaSetEntry;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.SlotStore;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.move.LayoutRepair;
+import io.fenceq.store.move.RecoveryLease;
 import io.fenceq.store.move.ShardMover;
 import io.fenceq.store.raft.client.RaftShardStream;
 import io.fenceq.store.raft.client.RaftStoreClient;
+import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shards of a replica set that is being recovered. In a store whose sets have changed, only all sets together can tell which
@@ -26,40 +44,183 @@ import java.util.stream.Stream;
  * @param otherAddresses nodes of the other sets, which a set may have forgotten with its lost writes
  */
 record RecoveredShards(ClusterDescription set, List<String> otherAddresses, TransportSecurity security) {
-    /** Every node of the replica set must hold the recovery lock. */
-    void markShards() throws IOException, InterruptedException {
-        if (!hasMoves()) {
-            DataLossWriter.markShards(this::connectToSet, this::isInitialShard);
+    private static final Duration DESCRIPTION_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A repeat of the same command cannot succeed. */
+    private static final class PermanentException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        PermanentException(String message) {
+            super(message);
+        }
+    }
+
+    /** Returns {@code otherAddresses}, or those that a set of several initial ones has stored. The set must answer. */
+    List<String> findOtherAddresses() throws IOException, InterruptedException {
+        if (set.replicaSet().count() == 1 || hasMoves()) return otherAddresses;
+        try (var writer = new BlockingWriter(this::connectToSet)) {
+            StoreLayout initial = LayoutRow.findInitialCopy(writer.getSlotStore());
+            if (initial == null) {
+                throw new IOException("this replica set does not know the others, whose queues must be paused too;"
+                        + " give a node of each as --other-sets, and run this command again");
+            }
+            return initial.withoutSet(set.replicaSet().index()).sets().stream()
+                    .flatMap(other -> other.nodes().stream())
+                    .map(ReplicaSetEntry.Node::address)
+                    .toList();
+        }
+    }
+
+    /**
+     * Marks the shards of this set, and pauses all queues. Every node of the set must hold the recovery lock.
+     *
+     * @param peerAddresses the result of {@link #findOtherAddresses}
+     * @param waitingAddress one of those, if its set is waiting for its own recovery
+     */
+    void restoreInPlace(List<String> peerAddresses, @Nullable String waitingAddress, Set<ShardLocation> discardedSlots)
+            throws IOException, InterruptedException {
+        boolean needsRepair = hasMoves() || !discardedSlots.isEmpty();
+        if (needsRepair && waitingAddress != null) {
+            throw new IOException("the replica set of " + waitingAddress
+                    + " is waiting for `store recover` too; recover it, and then run this command again");
+        }
+        long historyId = DataLossWriter.createRandomId();
+        if (!needsRepair && (peerAddresses.isEmpty() || waitingAddress != null)) {
+            // The last set's recovery pauses the queues of all sets.
+            try (var writer = new BlockingWriter(this::connectToSet)) {
+                DataLossWriter.restoreInPlace(writer, this::isInitialShard, this::isInitialShard, historyId);
+            }
             return;
         }
-        LayoutRepair.Result repair;
-        try (var stream = RaftShardStream.connect(security, listAddresses(), Messages.RECOVERY_CLIENT_NAME)) {
-            var mover = new ShardMover(stream.getSlotStore(), stream, DataLossWriter::createRandomId);
-            repair = new LayoutRepair(mover, DataLossWriter.createRandomId(), DataLossWriter.deriveEpochAbove(1))
-                    .repairLayout();
+        var allSets = new RecoveredShards(set, peerAddresses, security);
+        try (var stream = RaftShardStream.connect(security, allSets.listAddresses(), Messages.RECOVERY_CLIENT_NAME)) {
+            if (needsRepair || stream.getLayout().version() > 0)
+                allSets.repairAndRestore(stream, historyId, discardedSlots);
+            else allSets.restoreInAllSets(historyId);
+        } catch (PermanentException e) {
+            throw e;
         } catch (IOException e) {
             throw new IOException(
                     e.getMessage()
-                            + ". Shards have moved, so all replica sets must answer: start or recover the others,"
+                            + ". Unless another command is running, all replica sets must answer: start or recover the others,"
                             + " and then run this command again",
                     e);
         }
-        if (!repair.emptiedShards().isEmpty())
-            System.out.println("These shards had no complete copy left, and are now empty: " + repair.emptiedShards());
-        DataLossWriter.markShards(this::connectToAllSets, selectShards(repair.layout()));
     }
 
     boolean areMarkedAndUnused() throws IOException, InterruptedException {
-        if (!hasMoves()) return DataLossWriter.isMarkedAndUnused(this::connectToSet, this::isInitialShard);
-        try (var writer = new BlockingWriter(this::connectToAllSets)) {
-            return DataLossWriter.isMarkedAndUnused(this::connectToAllSets, selectShards(writer.getLayout()));
+        boolean hasMoves = hasMoves();
+        try (var writer = new BlockingWriter(hasMoves ? this::connectToAllSets : this::connectToSet)) {
+            return DataLossWriter.isMarkedAndUnused(
+                    writer, hasMoves ? selectShards(writer.getLayout()) : this::isInitialShard);
         }
     }
 
-    private boolean hasMoves() throws IOException, InterruptedException {
-        try (var writer = new BlockingWriter(this::connectToSet)) {
-            return LayoutRepair.hasMoves(writer.getSlotStore()) || !otherAddresses.isEmpty();
+    /** Prints the shards that this or any earlier recovery has emptied. */
+    void printEmptiedShards() throws IOException, InterruptedException {
+        if (!hasMoves()) return;
+        try (var writer = new BlockingWriter(this::connectToAllSets)) {
+            printEmptiedShards(writer);
         }
+    }
+
+    private static void printEmptiedShards(BlockingWriter writer) throws IOException, InterruptedException {
+        List<Integer> emptyShards = new ArrayList<>();
+        Map<LocalDate, List<Integer>> servedShardsByDate = new TreeMap<>();
+        DataLossWriter.readHistories(writer, shard -> true).forEach((shard, history) -> {
+            if (history.emptiedEpoch() == 0) return;
+            LocalDate date = LocalDate.ofInstant(LeaseRecord.deriveTimeFromEpoch(history.emptiedEpoch()), UTC);
+            (history.isEmpty() ? emptyShards : servedShardsByDate.computeIfAbsent(date, unused -> new ArrayList<>()))
+                    .add(shard);
+        });
+        servedShardsByDate.forEach((date, shards) -> System.out.println(
+                "A recovery on " + date + " (UTC) emptied these shards, which have served since: " + shards));
+        if (!emptyShards.isEmpty())
+            System.out.println("These shards had no complete copy left, and are now empty: " + emptyShards);
+    }
+
+    private void repairAndRestore(RaftShardStream stream, long historyId, Set<ShardLocation> discardedSlots)
+            throws IOException, InterruptedException {
+        SlotStore store = stream.getSlotStore();
+        RecoveryLease lease = RecoveryLease.acquireLease(
+                store, historyId, describeOtherSets(), duration -> Thread.sleep(duration.toMillis()));
+        ReplicaSetEntry entry = store.getLayout().findSetById(set.layout().clusterId());
+        if (entry == null) {
+            lease.releaseLease();
+            throw createRemovalError();
+        }
+        ExecutorService renewals = startRenewals(lease);
+        try {
+            var mover = new ShardMover(store, stream, DataLossWriter::createRandomId);
+            LayoutRepair.Result repair = new LayoutRepair(mover, lease, historyId, DataLossWriter.deriveEpochAbove(1))
+                    .repairLayout(entry.index(), discardedSlots);
+            if (!repair.keptLocations().isEmpty()) {
+                System.out.println("These slots may have rows that their shards lack, and serve no more."
+                        + " Their rows are kept until you name them in --discard-slots:\n"
+                        + SlotNames.formatNamesBySet(repair.keptLocations(), repair.layout()));
+            }
+            lease.renewLease();
+            restoreInAllSets(historyId);
+            lease.renewLease();
+        } catch (LayoutRepair.DivergedShardsException e) {
+            throw new PermanentException(
+                    "some shards have several slots, each with confirmed writes that the others lack:\n"
+                            + SlotNames.formatNamesBySet(e.getLocations(), store.getLayout())
+                            + "\nAll rows have been kept. To finish, add --discard-slots with all but one slot of each shard");
+        } finally {
+            renewals.shutdownNow();
+        }
+        lease.releaseLease();
+    }
+
+    /** A failed renewal ends the renewals. The recovery then fails at its next own use of the lease, if that has been taken over. */
+    private static ExecutorService startRenewals(RecoveryLease lease) {
+        ExecutorService executor = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
+                .setNameFormat("fenceq-recovery-lease")
+                .setDaemon(true)
+                .build());
+        var unused = executor.submit(() -> {
+            while (true) {
+                Thread.sleep(RecoveryLease.RENEWAL_INTERVAL.toMillis());
+                lease.renewLease();
+            }
+        });
+        return executor;
+    }
+
+    private void restoreInAllSets(long historyId) throws IOException, InterruptedException {
+        try (var writer = new BlockingWriter(this::connectToAllSets)) {
+            DataLossWriter.restoreInPlace(writer, selectShards(writer.getLayout()), shard -> true, historyId);
+            printEmptiedShards(writer);
+        }
+    }
+
+    /** Returns the entry that each other set has for itself in its copy of the layout. */
+    private List<ReplicaSetEntry> describeOtherSets() throws InterruptedException {
+        List<ReplicaSetEntry> entries = new ArrayList<>();
+        for (String address : otherAddresses) {
+            try {
+                ClusterDescription other = new StoreAdmin(security).describeCluster(address, DESCRIPTION_TIMEOUT);
+                StoreLayout copy = other.findStoredLayout();
+                ReplicaSetEntry entry =
+                        copy == null ? null : copy.findSetById(other.layout().clusterId());
+                if (entry != null) entries.add(entry.withNodes(other.listNodes()));
+            } catch (IOException e) {
+                System.out.println(address + ": " + e.getMessage());
+            }
+        }
+        return entries;
+    }
+
+    private boolean hasMoves() throws IOException, InterruptedException {
+        if (!otherAddresses.isEmpty()) return true;
+        try (var writer = new BlockingWriter(this::connectToSet)) {
+            return LayoutRepair.hasMoves(writer.getSlotStore());
+        }
+    }
+
+    private static IOException createRemovalError() {
+        return new PermanentException("this replica set has been removed from its store");
     }
 
     private boolean isInitialShard(int shard) {
@@ -68,7 +229,7 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
 
     private IntPredicate selectShards(StoreLayout layout) throws IOException {
         ReplicaSetEntry entry = layout.findSetById(set.layout().clusterId());
-        if (entry == null) throw new IOException("this replica set has been removed from its store");
+        if (entry == null) throw createRemovalError();
         return shard -> layout.getSetIndex(layout.getGroup(shard)) == entry.index();
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
 import io.fenceq.cli.connection.NodeTlsOptions;
+import io.fenceq.store.ShardLocation;
 import io.fenceq.store.postgres.DatabaseUrl;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ClusterDescription;
@@ -37,10 +38,13 @@ final class StoreRecoverCommand implements Callable<Integer> {
     private static final String CONSEQUENCES = """
             The remaining logs may lack any write that only the lost or original disks had stored:
             - Confirmed tasks may be lost, and completed tasks may run again.
+            - Every queue is paused until `fenceq backup resume`.
             - Epochs and attempt numbers jump ahead, so that no task ID, receipt or fencing token is used again.
             If a lost disk can still be brought back, start its node with it instead; then nothing is lost.
             If replicas were added after the copies were made, start those first.
             Stop all brokers first.""";
+    private static final String NEXT_STEPS =
+            "Start the brokers, enqueue the lost tasks again in their original order, and run `fenceq backup resume --address ...`.";
 
     @Option(
             names = "--address",
@@ -55,6 +59,13 @@ final class StoreRecoverCommand implements Callable<Integer> {
             paramLabel = "HOST:PORT",
             description = "A node of each other replica set, if sets have ever been added or removed.")
     List<String> otherAddresses = List.of();
+
+    @Option(
+            names = "--discard-slots",
+            split = ",",
+            paramLabel = "GROUP:SLOT",
+            description = "Delete the rows of these diverged or kept slots, which an earlier run has listed.")
+    List<String> discardedSlots = List.of();
 
     @Option(names = "--store", paramLabel = "URL", description = "The PostgreSQL database, instead of --address.")
     @Nullable
@@ -77,10 +88,13 @@ final class StoreRecoverCommand implements Callable<Integer> {
                 addresses.isEmpty() != (databaseUrl == null),
                 "give either --address with the store nodes or --store with a PostgreSQL URL");
         if (databaseUrl != null) {
-            checkArgument(!hasOutdatedCopies, "--outdated-copies applies only to --address");
+            checkArgument(
+                    !hasOutdatedCopies && discardedSlots.isEmpty(),
+                    "--outdated-copies and --discard-slots apply only to --address");
             DatabaseRecovery.recoverDatabase(DatabaseUrl.parse(databaseUrl), isLossAccepted);
             return 0;
         }
+        Set<ShardLocation> discardedLocations = SlotNames.parseNames(discardedSlots);
         StoreAdmin admin = tls.createStoreAdmin();
 
         ClusterDescription cluster = describeReplicaSet(admin);
@@ -88,7 +102,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
         Map<String, NodeStatus> statusByAddress = waitForSurveys(admin, addresses, TIMEOUT);
         checkEveryReplicaIsListed(statusByAddress.values());
         var shards = new RecoveredShards(cluster, otherAddresses, tls.loadSecurity());
-        boolean isRecoveryNeeded = hasOutdatedCopies;
+        boolean isRecoveryNeeded = hasOutdatedCopies || !discardedLocations.isEmpty();
         for (String address : addresses) {
             List<String> findings = requireNonNull(statusByAddress.get(address)).groups().stream()
                     .map(GroupStatus::majorityLoss)
@@ -101,7 +115,8 @@ final class StoreRecoverCommand implements Callable<Integer> {
         if (!isRecoveryNeeded) {
             // The command can be interrupted after its last step, and is then run again.
             if (hasLeaders(admin) && shards.areMarkedAndUnused()) {
-                System.out.println("The store has already recovered. Start the brokers.");
+                shards.printEmptiedShards();
+                System.out.println("The store has already recovered. " + NEXT_STEPS);
                 return 0;
             }
             throw new IOException(
@@ -114,17 +129,17 @@ final class StoreRecoverCommand implements Callable<Integer> {
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ true, TIMEOUT);
         for (String address : addresses) admin.acceptDataLoss(address, TIMEOUT);
         System.out.println("The replicas are recovering. If this command is interrupted, run it again.");
-        checkOtherSets();
-        shards.markShards();
+        List<String> peerAddresses = shards.findOtherAddresses();
+        shards.restoreInPlace(peerAddresses, findWaitingSet(peerAddresses), discardedLocations);
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ false, TIMEOUT);
-        System.out.println("The store has recovered. Start the brokers.");
+        System.out.println("The store has recovered. " + NEXT_STEPS);
         return 0;
     }
 
-    /** Fails if another set cannot answer before its own recovery. A node that is down is left to the later steps. */
-    private void checkOtherSets() throws IOException, InterruptedException {
+    /** Returns a node of a set that cannot answer before its own recovery, or null. A node that is down is left to the later steps. */
+    private @Nullable String findWaitingSet(List<String> nodeAddresses) throws IOException, InterruptedException {
         StoreAdmin admin = tls.createStoreAdmin();
-        for (String address : otherAddresses) {
+        for (String address : nodeAddresses) {
             boolean isWaiting;
             try {
                 isWaiting = waitForSurveys(admin, List.of(address), OTHER_SET_TIMEOUT).values().stream()
@@ -135,10 +150,9 @@ final class StoreRecoverCommand implements Callable<Integer> {
                 System.out.println(address + ": " + e.getMessage());
                 continue;
             }
-            if (isWaiting)
-                throw new IOException("the replica set of " + address
-                        + " is waiting for `store recover` too; recover it, and then run this command again");
+            if (isWaiting) return address;
         }
+        return null;
     }
 
     private boolean hasLeaders(StoreAdmin admin) throws IOException, InterruptedException {

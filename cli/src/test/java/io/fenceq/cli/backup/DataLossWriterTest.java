@@ -34,12 +34,12 @@ class DataLossWriterTest {
 
     @Test
     void givesAllShardsOneNewHistoryId() throws Exception {
-        DataLossWriter.markShards(this::connectStore, shard -> true);
+        DataLossWriter.restoreInPlace(this::connectStore);
         long firstId = readHistoryId(0);
         assertEquals(firstId, readHistoryId(1));
 
         Thread.sleep(REPEAT_DELAY_MILLIS);
-        DataLossWriter.markShards(this::connectStore, shard -> shard == 1);
+        restoreShard(1);
 
         assertEquals(firstId, readHistoryId(0));
         assertNotEquals(firstId, readHistoryId(1));
@@ -58,19 +58,50 @@ class DataLossWriterTest {
                     new WriteOperation.AcquireLease(1, 7, 0, "broker", 0),
                     new WriteOperation.Commit(1, 7, 1, 1, 0, rows.build())));
         }
-        assertFalse(DataLossWriter.isMarkedAndUnused(this::connectStore, shard -> true));
+        assertFalse(isMarkedAndUnused());
 
         DataLossWriter.restoreInPlace(this::connectStore);
         Thread.sleep(REPEAT_DELAY_MILLIS);
         DataLossWriter.restoreInPlace(this::connectStore);
 
-        assertTrue(DataLossWriter.isMarkedAndUnused(this::connectStore, shard -> true));
+        assertTrue(isMarkedAndUnused());
         assertTrue(CatalogRecord.parseFrom(readRow(0, RowKeys.forTable(RowKeys.CATALOG)))
                 .getIsRestored());
         for (int queueId : List.of(1, 2, QUEUE_COUNT)) {
             QueueDescriptor queue = QueueDescriptor.parseFrom(readRow(1, createDescriptorKey(queueId)));
             assertTrue(queue.getSettings().getPaused() && queue.getAwaitsReplay());
             assertEquals(queueId == 1, queue.getWasPausedInBackup());
+        }
+    }
+
+    @Test
+    void pausesTheQueuesOfAnIntactShardWithoutMarkingIt() throws Exception {
+        var rows = new Mutations.Builder();
+        rows.put(createDescriptorKey(1), new byte[0], Mutations.NEVER_EXPIRES);
+        try (var writer = new BlockingWriter(this::connectStore)) {
+            writer.writeOperations(List.of(
+                    new WriteOperation.AcquireLease(0, 7, 0, "broker", 0),
+                    new WriteOperation.Commit(0, 7, 1, 1, 0, rows.build())));
+
+            restoreShard(1);
+
+            assertFalse(DataLossWriter.isMarkedAndUnused(writer, shard -> shard == 0));
+        }
+        assertTrue(QueueDescriptor.parseFrom(readRow(0, createDescriptorKey(1))).getAwaitsReplay());
+        assertTrue(CatalogRecord.parseFrom(readRow(0, RowKeys.forTable(RowKeys.CATALOG)))
+                .getIsRestored());
+    }
+
+    private void restoreShard(int affectedShard) throws Exception {
+        try (var writer = new BlockingWriter(this::connectStore)) {
+            DataLossWriter.restoreInPlace(
+                    writer, shard -> shard == affectedShard, shard -> true, DataLossWriter.createRandomId());
+        }
+    }
+
+    private boolean isMarkedAndUnused() throws Exception {
+        try (var writer = new BlockingWriter(this::connectStore)) {
+            return DataLossWriter.isMarkedAndUnused(writer, shard -> true);
         }
     }
 

@@ -12,6 +12,7 @@ import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.shard.takeover.RestoredRows;
+import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
 import io.fenceq.store.Mutations;
@@ -44,6 +45,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -350,6 +352,20 @@ final class StandbyTest {
         for (int count = 0; count < 2; count++) assertTrue(standby.applyNextCut());
         assertEquals(now, promoteStandby(null, true).cutTime());
         assertTargetEquals(now);
+    }
+
+    @Test
+    void neitherContinuesNorPromotesAStandbyThatHasBeenRecovered() throws Exception {
+        writeCuts(2);
+        assertTrue(startStandby().applyNextCut());
+        writeFinalCut();
+        long epoch = LeaseRecord.deriveEpochFromClock(System.currentTimeMillis());
+        writer.writeOperations(DataLossMarker.createOperations(1, writer.readLease(1), 7, epoch));
+
+        for (Executable use : List.<Executable>of(this::startStandby, () -> promoteStandby(null, false))) {
+            IOException error = assertThrows(IOException.class, use);
+            assertTrue(error.getMessage().contains("has been recovered"), error::toString);
+        }
     }
 
     private SegmentChain listChain() throws IOException {

@@ -221,15 +221,20 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     /** Returns an ID above every ID that any owner has committed, or can still commit, before the open batch. */
     public long allocateTaskId() {
-        if (nextIdOffset == context.options.idBlockSize()) advanceEpoch();
+        if (nextIdOffset >= context.options.idBlockSize()) advanceEpoch();
         return epoch << ID_OFFSET_BITS | nextIdOffset++;
     }
 
-    /** Makes all further IDs exceed {@code taskId}, which another shard may have allocated. */
+    /**
+     * Makes all further IDs exceed {@code taskId}, which another shard may have allocated. This continues that ID's epoch, because
+     * shards that each began the next one would raise each other's epochs faster than the clock.
+     */
     public void skipTaskIds(long taskId) {
         if (taskId < getTaskIdLimit()) return;
+        // The other shard may have just used its burst of fencing epochs.
+        if (taskId >> ID_OFFSET_BITS > epoch) nextSendNanos = Math.max(nextSendNanos, context.getNanos());
         epoch = taskId >> ID_OFFSET_BITS;
-        advanceEpoch();
+        nextIdOffset = (int) (taskId - (epoch << ID_OFFSET_BITS)) + 1;
     }
 
     /** Returns an ID above all that this or an earlier tenure has allocated. */

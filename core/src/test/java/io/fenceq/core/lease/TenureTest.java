@@ -9,6 +9,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.environment.ManualClock;
 import io.fenceq.core.metrics.CoreMetrics;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
@@ -17,6 +18,7 @@ import io.fenceq.store.memory.InMemoryCluster;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TenureTest implements Tenure.Listener {
@@ -66,6 +68,29 @@ class TenureTest implements Tenure.Listener {
 
         assertTrue(epoch > 100 && epoch < 1_000, "epoch=" + epoch + " after 1,000 ms");
         assertEquals(requestedCount, committedCount);
+    }
+
+    /** Referrals between split groups pass each shard's limit to the other, without end. */
+    @Test
+    void usesNoEpochForShardsThatSkipEachOthersTaskIds() {
+        var pipelines = new StorePipelines(context, store, 1);
+        List<Tenure> tenures = Stream.of(5L, 900L)
+                .map(epoch -> new Tenure(
+                        context,
+                        pipelines,
+                        context.layout.getLocation(0),
+                        new LeaseRecord(epoch, epoch, 1, "broker", 0, 0, 0),
+                        this))
+                .toList();
+
+        for (int hop = 1; hop <= 1_000; hop++) {
+            long floor = tenures.get(hop % 2).getTaskIdLimit();
+            Tenure next = tenures.get((hop + 1) % 2);
+            next.skipTaskIds(floor);
+            assertTrue(next.allocateTaskId() > floor);
+        }
+
+        assertEquals(List.of(900L, 900L), tenures.stream().map(Tenure::getEpoch).toList());
     }
 
     private void runIteration(StorePipelines pipelines) {

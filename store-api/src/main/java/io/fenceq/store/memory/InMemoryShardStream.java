@@ -146,12 +146,17 @@ public final class InMemoryShardStream implements ShardStream, SlotStore {
         return appendEntry(group, operations);
     }
 
-    /** Supports only {@link ReadOperation.Get}. */
+    /** A scan ignores its maxBytes. */
     @Override
     public List<ReadResult> read(int group, List<ReadOperation> operations) throws IOException, InterruptedException {
         interceptor.interceptCall();
         return operations.stream()
-                .map(get -> getCopy(new ShardLocation(group, get.shard())).getValues((ReadOperation.Get) get))
+                .map(operation -> {
+                    ShardModel copy = getCopy(new ShardLocation(group, operation.shard()));
+                    return operation instanceof ReadOperation.Scan scan
+                            ? copy.scanRows(scan)
+                            : copy.getValues((ReadOperation.Get) operation);
+                })
                 .toList();
     }
 

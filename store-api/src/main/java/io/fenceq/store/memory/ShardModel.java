@@ -49,6 +49,16 @@ public final class ShardModel implements Mutations.Visitor {
         return new ReadResult.Values(lease.lastSequence(), values);
     }
 
+    ReadResult scanRows(ReadOperation.Scan scan) {
+        if (LeaseRules.decideRead(lease, scan) == LeaseRules.ReadDecision.FENCED) return ReadResult.FENCED;
+        List<ReadResult.Row> rows = rowsByKey.subMap(scan.fromKey(), scan.toKey()).entrySet().stream()
+                .filter(row -> !LeaseRules.isExpired(row.getValue().expiresAtMillis(), lease.shardTimeMillis()))
+                .limit(scan.maxRows())
+                .map(row -> new ReadResult.Row(row.getKey(), row.getValue().value()))
+                .toList();
+        return new ReadResult.Rows(lease.lastSequence(), rows, rows.size() == scan.maxRows());
+    }
+
     public ShardModel copyShard() {
         var copy = new ShardModel();
         copy.lease = lease;

@@ -1,64 +1,71 @@
 package io.fenceq.store.move;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Seals;
+import io.fenceq.store.ShardHistory;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.ShardMove;
 import io.fenceq.store.SlotStore;
 import io.fenceq.store.StoreLayout;
-import io.fenceq.store.stream.ImportProgress;
+import io.fenceq.store.WriteResult;
 import io.fenceq.store.stream.ShardImporter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each shard one location again, after a replica set has lost writes. The loss can have undone seals, copies and changes of
- * the layout, each independently. A shard continues with the latest state that any slot has in full, be it in use, sealed or a copy.
- * If that is not in the latest location that the layout or a seal names, or that a broker has used, it is copied to a later slot,
- * because locations only advance.
+ * the layout, each independently. See journal/recovery-of-moved-shards.md.
+ *
+ * <p>A shard continues with the latest state that any slot has in full, be it in use, sealed or a copy. If that is not in the latest
+ * location that the layout or a seal names, it is copied to a later slot, because locations only advance.
+ *
+ * <p>Invariant: a complete state is dropped only if the {@link ShardHistory} of the survivor includes it, or the operator names it.
  * No broker may use the affected set meanwhile. After an interruption, the repair can run again.
  */
 public final class LayoutRepair {
-    private static final int PROBES_PER_REQUEST = 8192;
+    /** An earlier command changes slots only until it notices the recovery. */
+    private static final int MAX_ATTEMPT_COUNT = 5;
 
-    /** {@code emptiedShards} had no complete copy left, and start again without rows. */
-    public record Result(StoreLayout layout, List<Integer> emptiedShards) {}
+    /** {@code keptLocations} have rows that the shards' locations do not descend from, and serve no more. */
+    public record Result(StoreLayout layout, List<ShardLocation> keptLocations) {}
 
-    /** Orders the states of one shard. {@code slot} is where the state was committed, even if another slot has a copy of it. */
-    private record Version(int slot, long epoch, long sequence) {
-        private static final Comparator<Version> ORDER = Comparator.comparingInt(Version::slot)
-                .thenComparingLong(Version::epoch)
-                .thenComparingLong(Version::sequence);
+    /** Some shards have several states with confirmed commits that the others lack. No slot has been changed. */
+    public static final class DivergedShardsException extends IOException {
+        private static final long serialVersionUID = 1;
 
-        /** A seal follows its freeze by one epoch, and by the commit of the hand-over. */
-        static Version of(int slot, LeaseRecord lease) {
-            int sealCount = Seals.isSealed(lease) ? 1 : 0;
-            return new Version(slot, lease.epoch() - sealCount, lease.lastSequence() - sealCount);
+        private final transient List<ShardLocation> locations;
+
+        private DivergedShardsException(List<ShardLocation> locations) {
+            super("the slots " + locations + " have diverged");
+            this.locations = List.copyOf(locations);
         }
 
-        boolean isAfter(@Nullable Version other) {
-            return other == null || ORDER.compare(this, other) > 0;
+        public List<ShardLocation> getLocations() {
+            return locations;
         }
     }
 
     private final ShardMover mover;
     private final SlotStore store;
+    private final RecoveryLease lease;
     private final long historyId;
     private final long epoch;
-    private final Map<ShardLocation, LeaseRecord> leasesByLocation = new LinkedHashMap<>();
 
     /** A shard whose location is replaced gets a {@link DataLossMarker} with {@code historyId} and {@code epoch}. */
-    public LayoutRepair(ShardMover mover, long historyId, long epoch) {
+    public LayoutRepair(ShardMover mover, RecoveryLease lease, long historyId, long epoch) {
         this.mover = mover;
         store = mover.store();
+        this.lease = lease;
         this.historyId = historyId;
         this.epoch = epoch;
     }
@@ -66,140 +73,198 @@ public final class LayoutRepair {
     /** Returns whether the one replica set of {@code store} shows that it has taken part in a change of the sets. */
     public static boolean hasMoves(SlotStore store) throws IOException, InterruptedException {
         return LayoutRow.findCopy(store, 0) != null
-                || readUsedSlots(store, store.getLayout()).entrySet().stream()
+                || SlotSurvey.readUsedSlots(store).entrySet().stream()
                         .anyMatch(slot ->
                                 slot.getKey().slot() >= store.getLayout().getShardCount()
                                         || Seals.isSealed(slot.getValue()));
     }
 
-    /** Requires that every set of the layout answers. */
-    public Result repairLayout() throws IOException, InterruptedException {
-        StoreLayout layout = readLatestLayout();
-        leasesByLocation.putAll(readUsedSlots(store, layout));
-        List<ShardLocation> claims = new ArrayList<>();
-        leasesByLocation.forEach((location, lease) -> {
-            ShardLocation target = Seals.findTarget(lease);
-            if (target != null) claims.add(target);
-            else if (isOwned(lease)) claims.add(location);
-        });
-        layout = layout.withLocations(claims).withMoves(List.of()).withMoverId(historyId);
-        List<ShardLocation> replacements = new ArrayList<>();
+    /**
+     * Requires that every set of the layout answers.
+     *
+     * @param recoveredSetIndex the set whose loss the operator has accepted
+     * @param discardedLocations kept or diverged slots, whose rows the operator gives up
+     */
+    public Result repairLayout(int recoveredSetIndex, Set<ShardLocation> discardedLocations)
+            throws IOException, InterruptedException {
+        for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+            Result result = tryRepair(recoveredSetIndex, discardedLocations);
+            if (result != null) return result;
+        }
+        throw new IOException("another process keeps moving shards");
+    }
+
+    /** Returns null if another process has changed a slot that was to be dropped or sealed. */
+    private @Nullable Result tryRepair(int recoveredSetIndex, Set<ShardLocation> discardedLocations)
+            throws IOException, InterruptedException {
+        StoreLayout stored = lease.updateLayout(current -> current);
+        SlotSurvey survey = SlotSurvey.takeSurvey(store);
+        StoreLayout named = survey.followSeals(stored);
+        List<List<SlotState>> statesByShard = survey.listStatesByShard(named);
+        for (ShardLocation location : discardedLocations)
+            checkDiscardable(location, survey, statesByShard, discardedLocations);
+        statesByShard.forEach(states -> states.removeIf(state -> discardedLocations.contains(state.location())));
+        Map<Integer, SlotState> survivorsByShard = selectSurvivors(named, statesByShard, recoveredSetIndex);
+
+        List<ShardLocation> locations = new ArrayList<>();
         List<ShardMove> moves = new ArrayList<>();
-        List<Integer> emptiedShards = new ArrayList<>();
-        for (ShardLocation location : layout.locations()) {
-            if (!layout.hasGroup(location.group())) {
-                throw new IOException("a shard has moved to replica set " + layout.getSetIndex(location.group())
+        List<SlotState> keptStates = new ArrayList<>();
+        for (int shard = 0; shard < named.getShardCount(); shard++) {
+            SlotState survivor = survivorsByShard.get(shard);
+            ShardHistory history = survivor == null ? ShardHistory.EMPTY : survivor.history();
+            for (SlotState state : statesByShard.get(shard)) {
+                if (!(isForeign(state.location()) ? state.history().isEmpty() : history.includes(state.history())))
+                    keptStates.add(state);
+            }
+            locations.add(placeSurvivor(survivor, named.getLocation(shard), moves));
+        }
+        // The version exceeds those of all lost layouts, so that a copy of one is never taken for a later layout.
+        StoreLayout layout = lease.updateLayout(current ->
+                current.withLocations(locations).withMoves(List.of()).withVersion(Math.max(current.version(), epoch)));
+        LayoutRow.writeCopies(store, layout);
+
+        Map<ShardLocation, LeaseRecord> obsoleteLeases = new LinkedHashMap<>(survey.leasesByLocation());
+        for (ShardMove move : stored.moves()) obsoleteLeases.putIfAbsent(move.target(), LeaseRecord.INITIAL);
+        List<ShardLocation> keptLocations =
+                keptStates.stream().map(SlotState::location).toList();
+        obsoleteLeases.keySet().removeAll(new HashSet<>(locations));
+        keptLocations.forEach(obsoleteLeases::remove);
+        moves.forEach(move -> obsoleteLeases.remove(move.source()));
+        mover.dropSources(moves);
+        return trySealSlots(keptStates) && tryDropSlots(obsoleteLeases, locations)
+                ? new Result(layout, keptLocations)
+                : null;
+    }
+
+    /** Omits a shard that has no complete state. */
+    private Map<Integer, SlotState> selectSurvivors(
+            StoreLayout named, List<List<SlotState>> statesByShard, int recoveredSetIndex) throws IOException {
+        Map<Integer, SlotState> survivorsByShard = new LinkedHashMap<>();
+        List<ShardLocation> divergedLocations = new ArrayList<>();
+        for (int shard = 0; shard < named.getShardCount(); shard++) {
+            ShardLocation location = named.getLocation(shard);
+            if (!named.hasGroup(location.group())) {
+                throw new IOException("a shard has moved to replica set " + named.getSetIndex(location.group())
                         + ", which the remaining layout lacks; give that set's nodes as --other-sets");
             }
-            int shard = layout.getShardOfSlot(location.slot());
-            ShardLocation source = findLatestCopy(location);
-            if (location.equals(source)) continue;
-            ShardLocation latest = source != null && source.isAfter(location) ? source : location;
-            // The target is in the set that lost the shard, whose recovery marks it even if this run stops after the
-            // seal.
-            ShardLocation target = Rebalancer.selectUnusedSlots(store, Map.of(latest, location.group()))
-                    .get(0)
-                    .target();
-            if (source == null) {
-                emptiedShards.add(shard);
-            } else if (isOwned(getLease(source))) {
-                var move = new ShardMove(source, target);
-                mover.moveShard(move, () -> {});
-                moves.add(move);
-            } else {
-                mover.copyUnownedShard(new ShardMove(source, target), getLease(source));
-            }
-            markDataLoss(target);
-            replacements.add(target);
+            // Another empty state would hide that the shard has lost all rows.
+            List<SlotState> candidates = statesByShard.get(shard).stream()
+                    .filter(state -> !isForeign(state.location())
+                            && (!state.history().isEmpty()
+                                    || state.history().emptiedEpoch() > 0
+                                    || state.location().equals(location)))
+                    .toList();
+            List<SlotState> survivors = SlotState.selectSurvivors(
+                    candidates, location, group -> named.getSetIndex(group) == recoveredSetIndex);
+            if (survivors.size() == 1) survivorsByShard.put(shard, survivors.get(0));
+            else survivors.forEach(state -> divergedLocations.add(state.location()));
         }
-        layout = layout.withLocations(replacements).withVersion(layout.version() + 1);
-        LayoutRow.writeCopies(store, layout);
-        store.adoptLayout(layout);
-        layout.locations().forEach(leasesByLocation::remove);
-        store.dropSlots(leasesByLocation);
-        mover.dropSources(moves);
-        return new Result(layout, List.copyOf(emptiedShards));
+        if (!divergedLocations.isEmpty()) throw new DivergedShardsException(divergedLocations);
+        return survivorsByShard;
     }
 
-    private StoreLayout readLatestLayout() throws IOException, InterruptedException {
-        while (true) {
-            StoreLayout known = store.getLayout();
-            StoreLayout later = null;
-            // Set 0 comes first, because an outdated copy can name a set that has been removed.
-            for (int index = 0; later == null && index < known.sets().size(); index++) {
-                StoreLayout copy =
-                        LayoutRow.findCopy(store, known.sets().get(index).index());
-                if (copy != null && copy.version() > known.version()) later = copy;
-            }
-            if (later == null) return known;
-            store.adoptLayout(later);
-        }
-    }
-
-    private static Map<ShardLocation, LeaseRecord> readUsedSlots(SlotStore store, StoreLayout layout)
-            throws IOException, InterruptedException {
-        Map<ShardLocation, LeaseRecord> leasesByLocation = new LinkedHashMap<>();
-        for (int group : layout.listGroups()) {
-            for (int start = 0; start < ShardLocation.SLOT_LIMIT; start += PROBES_PER_REQUEST) {
-                List<ShardLocation> locations = IntStream.range(
-                                start, Math.min(ShardLocation.SLOT_LIMIT, start + PROBES_PER_REQUEST))
-                        .mapToObj(slot -> new ShardLocation(group, slot))
-                        .toList();
-                store.readLeases(locations).forEach((location, lease) -> {
-                    if (lease.epoch() > 0) leasesByLocation.put(location, lease);
-                });
-            }
-        }
-        return leasesByLocation;
-    }
-
-    private static boolean isOwned(LeaseRecord lease) {
-        return !Seals.isSealed(lease) && !ShardImporter.isImporting(lease);
-    }
-
-    private LeaseRecord getLease(ShardLocation location) {
-        return leasesByLocation.getOrDefault(location, LeaseRecord.INITIAL);
-    }
-
-    /** Returns null unless {@code location} has all rows of a state of its shard. */
-    private @Nullable Version readVersion(ShardLocation location) throws IOException, InterruptedException {
-        LeaseRecord lease = getLease(location);
-        boolean isMissing =
-                lease.epoch() == 0 && location.slot() >= store.getLayout().getShardCount();
-        if (isMissing || Seals.isDropped(lease)) return null;
-        if (!ShardImporter.isImporting(lease)) return Version.of(location.slot(), lease);
-        byte[] row = store.readValue(location, lease, ImportProgress.createKey());
-        if (row == null) return null;
-        ImportProgress progress = ImportProgress.decode(row);
-        return progress.phase() == ImportProgress.Phase.COPYING ? null : Version.of(progress.shard(), progress.lease());
-    }
-
-    /** Returns the slot with the latest state of the shard at {@code location}, which wins a tie, or null if none has a state. */
-    private @Nullable ShardLocation findLatestCopy(ShardLocation location) throws IOException, InterruptedException {
+    /** An added set that has returned to the time before its addition can have used its initial slots as a store of its own. */
+    private boolean isForeign(ShardLocation location) {
         StoreLayout layout = store.getLayout();
-        Version latestVersion = readVersion(location);
-        boolean isComplete = latestVersion != null;
-        ShardLocation latest = isComplete ? location : null;
-        for (ShardLocation copy : leasesByLocation.keySet()) {
-            if (copy.equals(location) || layout.getShardOfSlot(copy.slot()) != layout.getShardOfSlot(location.slot()))
-                continue;
-            Version version = readVersion(copy);
-            if (version != null && version.isAfter(latestVersion)) {
-                latest = copy;
-                latestVersion = version;
-            }
+        int initialSetCount = layout.initialGroupCount() / layout.groupsPerSet();
+        return location.slot() < layout.getShardCount()
+                && layout.getSetIndex(location.group()) != location.slot() % initialSetCount;
+    }
+
+    private void checkDiscardable(
+            ShardLocation location,
+            SlotSurvey survey,
+            List<List<SlotState>> statesByShard,
+            Set<ShardLocation> discardedLocations)
+            throws IOException {
+        LeaseRecord slotLease = survey.leasesByLocation().get(location);
+        if (slotLease != null && (Seals.isDropped(slotLease) || isForeign(location))) return;
+        SlotState state = survey.statesByLocation().get(location);
+        if (state == null
+                || statesByShard.get(store.getLayout().getShardOfSlot(location.slot())).stream()
+                        .allMatch(other -> isForeign(other.location())
+                                || discardedLocations.contains(other.location())
+                                || state.history().includes(other.history())))
+            throw new IOException(location + " has not diverged from a slot that stays, so it cannot be discarded");
+    }
+
+    /** Returns the shard's location. A move of a source that was in use is added to {@code moves}. */
+    private ShardLocation placeSurvivor(@Nullable SlotState survivor, ShardLocation named, List<ShardMove> moves)
+            throws IOException, InterruptedException {
+        if (survivor == null) {
+            ShardLocation target = selectTarget(named, named.group());
+            ShardHistory.createEmptied(epoch).writeMarker(store, target, LeaseRecord.INITIAL, historyId, epoch);
+            return target;
         }
-        // In a set that has lost nothing, a broker and a running move may have advanced since the leases were read.
-        boolean hasAdvanced = isComplete
-                && !location.equals(latest)
-                && !store.readLease(location).equals(getLease(location));
-        return hasAdvanced ? location : latest;
+        ShardLocation source = survivor.location();
+        boolean isOwned = SlotState.isOwned(survivor.lease());
+        if (source.equals(named) && !Seals.isSealed(survivor.lease())) return source;
+        if (source.isAfter(named) && isOwned) {
+            // The marker of an interrupted repair can be older than commits that have been lost since.
+            if (survivor.history().isMarked() && survivor.history().markerEpoch() < epoch) markDataLoss(source);
+            return source;
+        }
+        // A source that has lost commits stays in its set, whose recovery marks it even if this run stops after the
+        // seal.
+        ShardLocation target =
+                selectTarget(source.isAfter(named) ? source : named, isOwned ? source.group() : named.group());
+        var move = new ShardMove(source, target);
+        // The stream refuses a source whose slot number the layout has in another group.
+        store.adoptLayout(store.getLayout().withLocations(List.of(target)));
+        if (isOwned) {
+            mover.moveShard(move, () -> {});
+            moves.add(move);
+            markDataLoss(target);
+        } else {
+            mover.copyUnownedShard(move, survivor.lease());
+            LeaseRecord copyLease = store.readLease(target);
+            if (!ShardImporter.isImporting(copyLease)) throw new IOException("another process has used " + target);
+            markDataLoss(target, copyLease, survivor.history());
+        }
+        return target;
+    }
+
+    private ShardLocation selectTarget(ShardLocation latest, int group) throws IOException, InterruptedException {
+        return Rebalancer.selectUnusedSlots(store, Map.of(latest, group)).get(0).target();
     }
 
     private void markDataLoss(ShardLocation location) throws IOException, InterruptedException {
-        LeaseRecord lease = store.readLease(location);
+        LeaseRecord slotLease = store.readLease(location);
+        ShardHistory history = ShardHistory.readHistory(store, location, slotLease);
+        if (history == null) throw new IOException("another process has dropped " + location);
+        markDataLoss(location, slotLease, history);
+    }
+
+    private void markDataLoss(ShardLocation location, LeaseRecord slotLease, ShardHistory history)
+            throws IOException, InterruptedException {
         // A copy has the epoch of its source, which an earlier recovery may have raised.
-        long markerEpoch = Math.max(epoch, lease.epoch() + 2);
-        store.write(location.group(), DataLossMarker.createOperations(location.slot(), lease, historyId, markerEpoch));
+        history.writeMarker(store, location, slotLease, historyId, Math.max(epoch, slotLease.epoch() + 2));
+    }
+
+    /** An unused copy keeps its lease, which tells where its commits were made. */
+    private boolean trySealSlots(List<SlotState> states) throws IOException, InterruptedException {
+        for (SlotState state : states) {
+            if (!SlotState.isOwned(state.lease())) continue;
+            ShardLocation location = state.location();
+            WriteResult result = store.writeOperation(
+                    location.group(),
+                    Seals.createSealWithoutTarget(location.slot(), state.lease().epoch()));
+            if (!(result instanceof WriteResult.Acquired)) return false;
+        }
+        return true;
+    }
+
+    private boolean tryDropSlots(Map<ShardLocation, LeaseRecord> leasesByLocation, List<ShardLocation> locations)
+            throws IOException, InterruptedException {
+        leasesByLocation.values().removeIf(Seals::isDropped);
+        for (ShardLocation copy : List.copyOf(leasesByLocation.keySet())) {
+            if (!ShardImporter.isImporting(requireNonNull(leasesByLocation.get(copy)))) continue;
+            // An earlier command may be about to seal the shard's location for this copy.
+            ShardLocation source = locations.get(store.getLayout().getShardOfSlot(copy.slot()));
+            if (!mover.cancelMove(new ShardMove(source, copy))) return false;
+            leasesByLocation.remove(copy);
+        }
+        store.dropSlots(leasesByLocation);
+        return store.readLeases(leasesByLocation.keySet()).values().stream().allMatch(Seals::isDropped);
     }
 }

@@ -97,6 +97,7 @@ public final class Rebalancer {
         if (removedIndexes.contains(0))
             throw new IOException("replica set 0 holds the layout and the membership, and cannot be removed");
         StoreLayout previous = LayoutRow.readLayout(store);
+        checkNotRecovering(previous);
         for (NewReplicaSet set : addedSets) set.bindTo(store, previous);
         store.adoptLayout(previous);
         // An added set can get an index that the command names for removal, so the sets are identified first.
@@ -105,6 +106,7 @@ public final class Rebalancer {
                 .map(ReplicaSetEntry::id)
                 .collect(Collectors.toSet());
         StoreLayout layout = LayoutRow.updateLayout(store, current -> {
+            checkNotRecovering(current);
             StoreLayout changed = current.withMoverId(moverId);
             for (NewReplicaSet set : addedSets) changed = set.addTo(changed);
             for (ReplicaSetEntry set : current.sets()) {
@@ -115,6 +117,11 @@ public final class Rebalancer {
         LayoutRow.writeCopies(store, layout);
         boolean isPlanOutdated = !listRemainingSets(layout).equals(listRemainingSets(previous));
         return isPlanOutdated ? runMoves(layout, move -> !mover.cancelMove(move)) : layout;
+    }
+
+    private static void checkNotRecovering(StoreLayout layout) throws IOException {
+        if (layout.isRecovering())
+            throw new IOException("`fenceq store recover` is running or was interrupted; finish it first");
     }
 
     private static List<Long> listRemainingSets(StoreLayout layout) {

@@ -24,7 +24,7 @@ import java.util.function.LongSupplier;
  * The steps of one shard's move. Any of them may be interrupted, repeated, or run by several processes at once: before the seal the
  * source serves, and after it the target is complete. See journal/shard-moves.md.
  *
- * @param randomIds yields owner IDs
+ * @param randomIds yields owner IDs, which are above 1
  */
 public record ShardMover(SlotStore store, ShardStream stream, LongSupplier randomIds) {
     /** Each failed attempt has stalled the shard. */

@@ -12,7 +12,7 @@ import java.util.List;
 final class AppliedLayout {
     private final GroupStateMachine state;
     private ByteString encoded = ByteString.EMPTY;
-    private long sequence;
+    private LeaseRecord readLease = LeaseRecord.INITIAL;
 
     /** {@code state} is that of group 0. */
     AppliedLayout(GroupStateMachine state) {
@@ -22,12 +22,13 @@ final class AppliedLayout {
     /** Returns no bytes if there is no row. */
     ByteString getEncoded() {
         LeaseRecord lease = state.findLease(LayoutRow.SLOT);
-        if (lease == null || lease.lastSequence() == sequence) return encoded;
+        // After a recovery, another row can have the same sequence, but not the same epoch.
+        if (lease == null || lease.equals(readLease)) return encoded;
         var get = new ReadOperation.Get(LayoutRow.SLOT, Long.MAX_VALUE, 0, List.of(LayoutRow.createKey()));
         if (state.read(get, /* mayReadFiles= */ true) instanceof ReadResult.Values row) {
             byte[] value = row.values().get(0);
             encoded = value == null ? ByteString.EMPTY : ByteString.copyFrom(value);
-            sequence = row.sequence();
+            readLease = lease;
         }
         return encoded;
     }

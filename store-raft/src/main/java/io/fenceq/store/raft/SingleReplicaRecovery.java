@@ -6,6 +6,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.ShardHistory;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.codec.WriteCodec;
@@ -28,7 +31,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Takes the steps of {@code store recover} in a node with {@code --single-replica} whose directory is a copy. That option
+ * Takes the steps of {@code store recover}, except for the start of a replay, in a node with {@code --single-replica} whose directory is a copy. That option
  * accepts in advance that a copy may be outdated. Any other loss waits for the command.
  */
 final class SingleReplicaRecovery implements AutoCloseable {
@@ -79,13 +82,22 @@ final class SingleReplicaRecovery implements AutoCloseable {
         consensus.acceptMajorityLoss();
         waitForEveryGroup(group -> consensus.getLog(group).isLeader());
         // The shards of a store that has changed its replica sets can be marked only with the help of all sets.
-        boolean hasStoredLayout =
-                requireNonNull(states.get(0).findLease(LayoutRow.SLOT)).lastSequence() > 0;
-        if (!lock.isLocked() || hasStoredLayout) return;
+        if (!lock.isLocked() || hasStoredLayout()) return;
         for (int group = 0; group < states.size(); group++) {
             while (!tryMarkShards(group)) Thread.sleep(POLL_INTERVAL_MILLIS);
         }
         lock.setLocked(false);
+    }
+
+    private boolean hasStoredLayout() throws InterruptedException {
+        var get = new ReadOperation.Get(LayoutRow.SLOT, Long.MAX_VALUE, 0, List.of(LayoutRow.createKey()));
+        return ((ReadResult.Values) readRows(0, get)).values().get(0) != null;
+    }
+
+    private ReadResult readRows(int group, ReadOperation operation) throws InterruptedException {
+        ReadResult result;
+        while ((result = states.get(group).read(operation)) == null) Thread.sleep(POLL_INTERVAL_MILLIS);
+        return result;
     }
 
     private boolean hasCopy() {
@@ -98,14 +110,17 @@ final class SingleReplicaRecovery implements AutoCloseable {
     }
 
     /** Returns whether every shard of {@code group} has committed a {@link DataLossMarker}. */
-    private boolean tryMarkShards(int group) throws InterruptedException {
+    private boolean tryMarkShards(int group) throws IOException, InterruptedException {
         long owner = new SecureRandom().nextLong(1, Long.MAX_VALUE);
         long clockEpoch = LeaseRecord.deriveEpochFromClock(System.currentTimeMillis());
         List<WriteOperation> operations = new ArrayList<>();
         for (int shard : shardsByGroup.apply(group)) {
             LeaseRecord lease = requireNonNull(states.get(group).findLease(shard));
+            ShardHistory history = ShardHistory.readHistory(operation -> readRows(group, operation), shard, lease);
+            // An interrupted `store replica-sets --add` has dropped the slot.
+            if (history == null) continue;
             operations.addAll(
-                    DataLossMarker.createOperations(shard, lease, owner, Math.max(clockEpoch, lease.epoch() + 2)));
+                    history.createMarkerOperations(shard, lease, owner, Math.max(clockEpoch, lease.epoch() + 2)));
         }
         if (operations.isEmpty()) return true;
         ByteBuf command = Unpooled.buffer();

@@ -1,5 +1,6 @@
 package io.fenceq.store.testing;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -11,6 +12,7 @@ import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Seals;
+import io.fenceq.store.ShardHistory;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.ShardMove;
 import io.fenceq.store.StoreLayout;
@@ -19,6 +21,7 @@ import io.fenceq.store.memory.InMemoryShardStream;
 import io.fenceq.store.move.LayoutRepair;
 import io.fenceq.store.move.NewReplicaSet;
 import io.fenceq.store.move.Rebalancer;
+import io.fenceq.store.move.RecoveryLease;
 import io.fenceq.store.move.ShardMover;
 import io.fenceq.store.stream.ImportProgress;
 import io.fenceq.store.stream.ShardImporter;
@@ -141,9 +144,9 @@ final class RebalancerTest implements Rebalancer.Host {
         store.rollBackGroup(1, entryCounts.get(0));
         store.rollBackGroup(2, entryCounts.get(1));
 
-        LayoutRepair.Result result = new LayoutRepair(createMover(), 9, MARKER_EPOCH).repairLayout();
+        LayoutRepair.Result result = repairLayout(9);
 
-        assertFalse(result.emptiedShards().contains(lostShard), result::toString);
+        assertFalse(listEmptiedShards(result).contains(lostShard), result::toString);
         ShardLocation location = result.layout().getLocation(lostShard);
         assertFalse(expectedRowsByShard.get(lostShard).isEmpty());
         assertEquals(expectedRowsByShard.get(lostShard), describeMarkedRows(location));
@@ -181,7 +184,7 @@ final class RebalancerTest implements Rebalancer.Host {
                 if (remainingCalls.decrementAndGet() < 0) throw new InterruptedException();
             });
             try {
-                new LayoutRepair(createMover(), 8, MARKER_EPOCH).repairLayout();
+                repairLayout(8);
                 assertTrue(callCount > 0);
                 return;
             } catch (InterruptedException e) {
@@ -196,7 +199,7 @@ final class RebalancerTest implements Rebalancer.Host {
         moveShardWithCommits();
         Map<String, String> expectedRows = describeRows(MOVE.target());
 
-        LayoutRepair.Result result = new LayoutRepair(createMover(), 9, MARKER_EPOCH).repairLayout();
+        LayoutRepair.Result result = repairLayout(9);
 
         assertEquals(MOVE.target(), result.layout().getLocation(1));
         assertEquals(expectedRows, describeRows(MOVE.target()));
@@ -216,9 +219,9 @@ final class RebalancerTest implements Rebalancer.Host {
     }
 
     private void assertRepairKeepsRows(Map<String, String> expectedRows) throws IOException, InterruptedException {
-        LayoutRepair.Result result = new LayoutRepair(createMover(), 9, MARKER_EPOCH).repairLayout();
+        LayoutRepair.Result result = repairLayout(9);
 
-        assertEquals(List.of(), result.emptiedShards());
+        assertEquals(List.of(), listEmptiedShards(result));
         assertFalse(expectedRows.isEmpty());
         // A target with the latest state stays, and the recovery of its own set marks it.
         ShardLocation location = result.layout().getLocation(1);
@@ -275,7 +278,7 @@ final class RebalancerTest implements Rebalancer.Host {
             Optional.ofNullable(LayoutRow.findCopy(store, index)).ifPresent(copies::add);
         store.adoptLayout(Collections.max(copies, Comparator.comparingLong(StoreLayout::version)));
 
-        LayoutRepair.Result result = new LayoutRepair(createMover(), 9, MARKER_EPOCH).repairLayout();
+        LayoutRepair.Result result = repairLayout(9);
 
         StoreLayout layout = LayoutRow.readLayout(store);
         assertEquals(List.of(), layout.moves());
@@ -285,7 +288,7 @@ final class RebalancerTest implements Rebalancer.Host {
             assertFalse(Seals.isSealed(store.getCopy(location).getLease()));
             if (wereUsed.get(shard) && !lostGroups.contains(locations.get(shard).group()))
                 assertEquals(locations.get(shard), location);
-            if (result.emptiedShards().contains(shard)) {
+            if (listEmptiedShards(result).contains(shard)) {
                 assertEquals(Map.of(), describeMarkedRows(location));
                 // A set that has left the store is not read.
                 for (ShardLocation source : sealedSources)
@@ -299,12 +302,7 @@ final class RebalancerTest implements Rebalancer.Host {
                 assertTrue(rows.isEmpty() || earlierStatesByShard.get(shard).contains(rows), "a partial copy serves");
             }
         }
-        assertEquals(
-                layout.locations(),
-                new LayoutRepair(createMover(), 10, MARKER_EPOCH)
-                        .repairLayout()
-                        .layout()
-                        .locations());
+        assertEquals(layout.locations(), repairLayout(10).layout().locations());
     }
 
     private StoreLayout changeSets(Set<Integer> addedIds, Set<Integer> removedIndexes)
@@ -314,6 +312,23 @@ final class RebalancerTest implements Rebalancer.Host {
                 .map(id -> new NewReplicaSet(id, List.of(), List.of()))
                 .toList();
         return new Rebalancer(createMover(), this).changeSets(addedSets, removedIndexes);
+    }
+
+    private LayoutRepair.Result repairLayout(long historyId) throws IOException, InterruptedException {
+        RecoveryLease lease = RecoveryLease.acquireLease(store, historyId, List.of(), duration -> {});
+        LayoutRepair.Result result =
+                new LayoutRepair(createMover(), lease, historyId, MARKER_EPOCH).repairLayout(0, Set.of());
+        assertEquals(List.of(), result.keptLocations());
+        return result;
+    }
+
+    private List<Integer> listEmptiedShards(LayoutRepair.Result result) throws IOException, InterruptedException {
+        List<Integer> shards = new ArrayList<>();
+        for (ShardLocation location : result.layout().locations()) {
+            ShardHistory history = requireNonNull(ShardHistory.readHistory(store, location, store.readLease(location)));
+            if (history.emptiedEpoch() > 0) shards.add(result.layout().getShardOfSlot(location.slot()));
+        }
+        return shards;
     }
 
     private ShardMover createMover() {
@@ -350,6 +365,7 @@ final class RebalancerTest implements Rebalancer.Host {
     private Map<String, String> describeRows(ShardLocation location) {
         Map<String, String> rows = store.getCopy(location).describeRows();
         rows.remove(HexFormat.of().formatHex(ImportProgress.createKey()));
+        rows.remove(HexFormat.of().formatHex(ShardHistory.createKey()));
         return rows;
     }
 

@@ -1,5 +1,7 @@
 package io.fenceq.core.shard.takeover;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -12,6 +14,7 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.proto.CatalogRecord;
+import io.fenceq.core.proto.FeedSettings;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.RateLimitRecord;
@@ -32,11 +35,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a catalog that may have lost commits the creations, changes and deletions of queues that any shard has kept.
+ *
+ * <p>It also starts the replay after a restore or recovery, even in a catalog that has lost nothing.
  *
  * <p>It runs before the catalog's shard opens, so no queue changes meanwhile. If it is interrupted, the next owner starts
  * again. That is safe because lastQueueId, which tells a lost creation from a deletion, changes last.
@@ -185,6 +191,27 @@ final class CatalogReconciler {
                         RowKeys.forName(RowKeys.GROUP_NAME, name),
                         GroupRecord.parser(),
                         groupsByName.get(name),
+                        onStored),
+                () -> copyFeedSettings(queues, groupsByName));
+    }
+
+    /** A shard can have lost a feed's settings with all of the group's partitions. It then gets them from the descriptor that creates one. */
+    private void copyFeedSettings(List<QueueCopy> queues, Map<String, GroupRecord> groupsByName) {
+        Function<QueueCopy, FeedSettings> getFeed = queue ->
+                requireNonNull(groupsByName.get(queue.group().getName())).getFeed();
+        ReconciliationSteps.runAll(
+                shard,
+                queues.stream()
+                        .filter(queue -> getFeed.apply(queue).getVersion()
+                                > queue.group().getFeed().getVersion())
+                        .toList(),
+                (queue, onStored) -> updateQueue(
+                        queue.name(),
+                        stored -> {
+                            QueueDescriptor.Builder next = requireNonNull(stored).toBuilder();
+                            next.getGroupBuilder().setFeed(getFeed.apply(queue));
+                            return next.build();
+                        },
                         onStored),
                 () -> rebuildRateLimits(queues));
     }

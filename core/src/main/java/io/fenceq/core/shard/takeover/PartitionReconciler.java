@@ -94,12 +94,17 @@ final class PartitionReconciler {
                 .toByteArray();
         reader.readRows(CATALOG_SHARD, List.of(queueKey, groupKey), result -> {
             byte[] group = result.values().get(1);
-            if (group != null) shard.adoptSplit(RowValues.parseValue(GroupRecord.parser(), group));
+            if (group != null) adoptGroup(RowValues.parseValue(GroupRecord.parser(), group));
             byte[] value = result.values().get(0);
             QueueDescriptor queue = value == null ? null : RowValues.parseValue(QueueDescriptor.parser(), value);
             if (queue != null && queue.getQueueId() == partition.getQueueId()) syncPartition(queue, onReconciled);
             else deletePartition(partition, onReconciled);
         });
+    }
+
+    private void adoptGroup(GroupRecord group) {
+        shard.adoptSplit(group);
+        if (group.hasFeed()) shard.feeds.applySettings(group.getGroupId(), group.getFeed());
     }
 
     /** Only an empty queue can be deleted, so the lost commits had finished its own tasks, which must release their keys. The steps of other queues' tasks may have continued. */

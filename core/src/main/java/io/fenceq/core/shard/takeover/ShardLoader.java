@@ -6,6 +6,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.shard.Shard;
@@ -43,6 +44,10 @@ public final class ShardLoader {
     private long indexedPartitionCount;
 
     private boolean hasDataLossMarker;
+
+    /** The recovery of another replica set has started a replay. */
+    private boolean isCatalogRestored;
+
     private boolean hasFormatRow;
     private int pendingLoadCount = 2;
 
@@ -67,6 +72,15 @@ public final class ShardLoader {
         combinedTasks.startRead();
         new RangeScanner(shard.reader::scanRows, shard.context.options.maxPageRows())
                 .scanTable(RowKeys.SPLIT, shard.splits::loadRow, this::finishLoad);
+        if (shard.getId() != Context.CATALOG_SHARD) return;
+        pendingLoadCount++;
+        new RangeScanner(shard.reader::scanRows, shard.context.options.maxPageRows())
+                .scanTable(RowKeys.CATALOG, this::loadCatalogRow, this::finishLoad);
+    }
+
+    private void loadCatalogRow(ReadResult.Row row) {
+        isCatalogRestored =
+                RowValues.parseValue(CatalogRecord.parser(), row.value()).getIsRestored();
     }
 
     /** A shard with up to a page of partitions is scanned whole, which costs less than their reads. Another is scanned only as far as its index. */
@@ -130,10 +144,14 @@ public final class ShardLoader {
         return ByteBuffer.wrap(indexRow.key()).getLong(RowKeys.forPartitionTotals().length);
     }
 
-    /** Ends the load of the partitions, or that of the splits. */
+    /** Ends the load of the partitions, of the splits or of the catalog's record. */
     private void finishLoad() {
         if (--pendingLoadCount > 0) return;
-        combinedTasks.splitTasks(hasDataLossMarker ? this::reconcileShard : this::openShard);
+        combinedTasks.splitTasks(() -> {
+            if (hasDataLossMarker) reconcileShard();
+            else if (isCatalogRestored) new CatalogReconciler(shard, this::openShard).start();
+            else openShard();
+        });
     }
 
     private void reconcileShard() {

@@ -82,8 +82,8 @@ final class ShardedStore implements Store {
             result.complete(this);
             return;
         }
-        var probe = WriteOperation.createLeaseProbe(LayoutRow.SLOT);
-        var claim = LayoutRow.createBinding(layout.clusterId());
+        var probe = List.of(WriteOperation.createLeaseProbe(LayoutRow.SLOT));
+        var claim = List.of(LayoutRow.createBinding(layout.clusterId()), LayoutRow.createInitialCopy(layout));
         // A claim is permanent, so a combination that is refused must not claim its unbound sets.
         writeIdentity(0, probe, result, () -> writeIdentity(0, claim, result, () -> result.complete(this)));
     }
@@ -116,19 +116,19 @@ final class ShardedStore implements Store {
         }
     }
 
-    /** Sends {@code operation} to each set from {@code index} on, and fails {@code result} at one of another combination. */
+    /** Sends {@code operations} to each set from {@code index} on, and fails {@code result} at one of another combination. */
     private void writeIdentity(
-            int index, WriteOperation operation, CompletableFuture<Store> result, Runnable onSuccess) {
+            int index, List<WriteOperation> operations, CompletableFuture<Store> result, Runnable onSuccess) {
         if (index == layout.sets().size()) {
             onSuccess.run();
             return;
         }
-        write(index * groupsPerSet, List.of(operation), results -> {
+        write(index * groupsPerSet, operations, results -> {
             if (results.get(0) instanceof WriteResult.Fenced fenced
                     && LayoutRow.isBoundToOtherStore(fenced.lease(), layout.clusterId())) {
                 result.completeExceptionally(createBindingError(layout, index));
             } else {
-                writeIdentity(results.contains(WriteResult.UNKNOWN) ? index : index + 1, operation, result, onSuccess);
+                writeIdentity(results.contains(WriteResult.UNKNOWN) ? index : index + 1, operations, result, onSuccess);
             }
         });
     }

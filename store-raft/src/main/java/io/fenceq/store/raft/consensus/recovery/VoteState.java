@@ -91,7 +91,7 @@ public final class VoteState {
         if (Positions.isBefore(getLostProgress(), progress)) updateVote(builder -> builder.setLostProgress(progress));
     }
 
-    void recordThatEntriesExist() throws IOException {
+    public void recordThatEntriesExist() throws IOException {
         updateVote(builder -> builder.setKnowsOfEntries(true));
     }
 

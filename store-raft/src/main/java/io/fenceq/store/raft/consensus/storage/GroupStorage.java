@@ -74,6 +74,8 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
                     "Group {}: the data directory is a copy or lacks its sentinel file or progress record, so it may be out of date",
                     context.group());
             votes.markAsCopy();
+            // The original can have got the group's first entries after the copy was made.
+            if (context.identity().hasCluster()) votes.recordThatEntriesExist();
         }
         // A node creates each group's progress record before it joins a cluster.
         if (context.identity().hasCluster() && savedVote == null && progress == null) votes.markAsSuspect();

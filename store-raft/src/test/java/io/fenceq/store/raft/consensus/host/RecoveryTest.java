@@ -14,6 +14,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.LogSegment;
 import io.fenceq.store.raft.consensus.log.TestFiles;
+import io.fenceq.store.raft.consensus.recovery.RecoveryState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -219,6 +220,32 @@ final class RecoveryTest {
 
             assertNever("a replica leads", () -> cluster.findLeader().isPresent());
             cluster.waitUntilLossIsReported(isThirdReplicaEmptied ? TestCluster.NAMES : restoredNames);
+            for (String name : TestCluster.NAMES) cluster.getReplica(name).host.acceptMajorityLoss();
+            cluster.waitForLeader();
+        }
+    }
+
+    @Test
+    void waitsForAnOperatorOnCopiesFromBeforeTheFirstEntry() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1)) {
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+            cluster.getReplica("b").host.initializeCluster();
+            for (String name : TestCluster.NAMES)
+                waitUntil(
+                        name + " may vote",
+                        () -> cluster.getReplica(name).host.getRecoveryState(0) == RecoveryState.INTACT);
+            TestCluster.NAMES.forEach(cluster::crashReplica);
+            for (String name : TestCluster.NAMES)
+                TestFiles.copyDirectory(cluster.getDataDirectory(name), directory.resolve("backup-" + name));
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+            cluster.commitCommands(10, 100);
+            TestCluster.NAMES.forEach(cluster::crashReplica);
+            for (String name : TestCluster.NAMES) {
+                TestFiles.copyDirectory(directory.resolve("backup-" + name), cluster.getDataDirectory(name));
+                cluster.startReplica(name);
+            }
+
+            cluster.waitUntilLossIsReported(TestCluster.NAMES);
             for (String name : TestCluster.NAMES) cluster.getReplica(name).host.acceptMajorityLoss();
             cluster.waitForLeader();
         }

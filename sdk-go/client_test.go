@@ -139,6 +139,23 @@ func TestLostOrderSuspendsOnlyItsGroup(t *testing.T) {
 	assertResult(t, client.SubmitTasks("pay.charges", task), "")
 }
 
+func TestCallAfterResumeOutlastsFailedLookups(t *testing.T) {
+	t.Parallel()
+	broker := &stubBroker{gate: make(chan struct{})}
+	close(broker.gate)
+	outageEnd := time.Now().Add(lookupTimeout * 3 / 2)
+	client := connectToHandler(t, ClientOptions{}, func(response http.ResponseWriter, r *http.Request) {
+		if time.Now().After(outageEnd) {
+			broker.ServeHTTP(response, r)
+		} else {
+			refuseRequest(CodeUnavailable, true)(response, r)
+		}
+	})
+	assertResult(t, client.SubmitTasks("pay.refunds", TaskRequest{TaskKey: "\xff", OrderingKey: "7"}), "UTF-8")
+	client.ResumeOrderingKey("pay.charges", "7")
+	assertResult(t, client.SubmitTasks("pay.charges", TaskRequest{TaskKey: "charge", OrderingKey: "7"}), "")
+}
+
 func TestResumeFailsCallsBehindFailedOne(t *testing.T) {
 	for _, resumeKey := range []func(*Client){(*Client).ResumeAllOrderingKeys, func(c *Client) { c.ResumeOrderingKey("foreign", "7") }} {
 		client, broker := startClient(t, ClientOptions{})

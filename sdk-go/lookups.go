@@ -49,10 +49,11 @@ func (l *lookups) lookUpGroups(queues map[string]bool, deadline time.Time) (refu
 			continue
 		}
 		var response struct{ OrderingGroup string }
-		if failure := l.lookUp(formatQueuePath(queue)+"?omitPartitions=true", deadline, &response); failure == nil {
+		failure := l.lookUp(formatQueuePath(queue)+"?omitPartitions=true", deadline, &response)
+		if failure == nil && response.OrderingGroup != "" {
 			l.groupsByQueue[queue] = response.OrderingGroup
 		} else {
-			refusedQueues[queue] = !failure.IsRetryable()
+			refusedQueues[queue] = failure == nil || !failure.IsRetryable()
 		}
 	}
 	return refusedQueues

@@ -61,8 +61,12 @@ func (s *suspensions) mayBeSuspended(key string) bool {
 // checkCall records and returns a rejection if call would overtake an uncommitted task.
 func (s *suspensions) checkCall(call *enqueueCall) *Error {
 	key, queue := call.orderingKey, call.tasks[0].queue
-	refusedQueues := s.lookUpGroups(s.listQueues(call), call.deadline)
-	s.decideResumes(key, refusedQueues)
+	var refusedQueues map[string]bool
+	lookUpGroups := func() {
+		refusedQueues = s.lookUpGroups(s.listQueues(call), call.deadline)
+		s.decideResumes(key, refusedQueues)
+	}
+	lookUpGroups()
 	for confirmedTasks := map[taskIdentity]bool{}; call.rejection == nil; {
 		if s.areAllKeysSuspended {
 			return createRejection(key, "too many enqueues have failed; resume all ordering keys")
@@ -73,6 +77,8 @@ func (s *suspensions) checkCall(call *enqueueCall) *Error {
 		}
 		// A late try or another client may have committed the failed task. A duplicate overtakes nothing.
 		switch mayLookUp, lookupTime := failed.isRepeatable() && !task.callTime.Before(failed.checkedTime), time.Now(); {
+		case len(failed.resumes) > 0 && lookupTime.Before(call.deadline):
+			lookUpGroups()
 		case mayLookUp && s.isCommitted(key, failed.identity, failed.contentDigest, call.deadline):
 			s.recordSuccess(key, failed.identity)
 		case mayLookUp && s.isCommitted(key, task.taskIdentity, task.contentDigest, call.deadline):

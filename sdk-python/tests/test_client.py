@@ -3,17 +3,29 @@
 import asyncio
 import os
 import sys
+import threading
 import time
 import uuid
 from collections.abc import Callable
+from concurrent.futures import Future
 from datetime import datetime
 from enum import Enum
+from queue import SimpleQueue
 from typing import Any
 
 import pytest
-from conftest import StubBroker
+from conftest import StubBroker, StubHandler
 
-from fenceq import AsyncClient, Client, ClientOptions, FenceqError, OrderingKeySuspendedError, Task, TaskRequest
+from fenceq import (
+    AsyncClient,
+    Client,
+    ClientOptions,
+    EnqueueResult,
+    FenceqError,
+    OrderingKeySuspendedError,
+    Task,
+    TaskRequest,
+)
 from fenceq._request import format_path
 
 
@@ -102,6 +114,36 @@ def test_resume_fails_the_calls_behind_the_failed_one(broker: StubBroker, resume
                 await refund
 
     asyncio.run(enqueue_tasks())
+
+
+def test_call_after_a_resume_outlasts_failed_lookups(
+    broker: StubBroker, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with pytest.raises(FenceqError, match="INVALID_ARGUMENT"):
+        client.enqueue_task("pay.refunds", TaskRequest("refund", "\ud800", ordering_key="7"))
+    monkeypatch.setattr("fenceq._lookups._LOOKUP_TIMEOUT_SECONDS", 0.1)
+    broker.script = [lambda handler: handler.send_json(503, {"code": "UNAVAILABLE", "retryable": True})] * 12
+    client.resume_ordering_key("pay.charges", "7")
+    assert client.enqueue_task("pay.charges", TaskRequest("charge", "", ordering_key="7")).task_id == 1
+
+
+def test_resume_in_a_callback_fails_a_call_that_was_just_submitted(broker: StubBroker, client: Client) -> None:
+    has_callback = threading.Event()
+    refunds: SimpleQueue[Future[EnqueueResult]] = SimpleQueue()
+
+    def refuse_charge(handler: StubHandler) -> None:
+        has_callback.wait(60)
+        handler.send_json(409, {"code": "TASK_KEY_CONFLICT", "retryable": False})
+
+    def submit_and_resume(charge: object) -> None:
+        refunds.put(client.submit_task("q", TaskRequest("refund", "", ordering_key="7")))
+        client.resume_ordering_key("q", "7")
+
+    broker.script = [refuse_charge]
+    client.submit_task("q", TaskRequest("charge", "", ordering_key="7")).add_done_callback(submit_and_resume)
+    has_callback.set()
+    with pytest.raises(OrderingKeySuspendedError):
+        refunds.get(timeout=60).result()
 
 
 @pytest.mark.parametrize(

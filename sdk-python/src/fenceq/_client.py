@@ -66,7 +66,10 @@ class _LoopThread:
         async def call() -> _Result:
             return function()
 
-        return function() if threading.current_thread() is self._thread else self.run_call(call)
+        if threading.current_thread() is not self._thread:
+            return self.run_call(call)
+        self._start_submissions()  # A resume in the callback of a future must find the calls that preceded it.
+        return function()
 
     def post_function(self, function: Callable[[], object]) -> None:
         with contextlib.suppress(RuntimeError):  # The loop is closed.
@@ -174,20 +177,20 @@ class Client:
         if inspect.iscoroutinefunction(handler):
             raise TypeError("handler is a coroutine function, which needs an AsyncClient")
         worker_options = options or WorkerOptions()
+        threads = HandlerThreads(handler, worker_options.concurrency)
 
         def start_on_loop() -> Worker:
-            threads = HandlerThreads(handler, worker_options.concurrency)
-            try:
-                async_worker = self._client.start_worker(queues, threads.run_handler, worker_options)
-            except Exception:
-                threads.close()
-                raise
+            async_worker = self._client.start_worker(queues, threads.run_handler, worker_options)
             async_worker._termination.add_done_callback(lambda _: threads.close())
             worker = Worker(self._loop_thread, async_worker)
             threads.stop_worker = worker.stop
             return worker
 
-        return self._loop_thread.call_function(start_on_loop)
+        try:
+            return self._loop_thread.call_function(start_on_loop)
+        except Exception:
+            threads.close()
+            raise
 
     def close(self) -> None:
         self._loop_thread.stop(self._client.close)

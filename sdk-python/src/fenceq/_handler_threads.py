@@ -17,11 +17,10 @@ from ._task import Task
 
 
 class HandlerThreads:
-    """Create it, and call its methods, on the event loop."""
+    """Do not create it on the event loop, which the start of many threads would block."""
 
     def __init__(self, handler: Callable[[Task], object], thread_count: int) -> None:
         self._handler = handler
-        self._loop = asyncio.get_running_loop()
         self._calls: SimpleQueue[tuple[Task, asyncio.Future[Exception | None]] | None] = SimpleQueue()
         self._threads: list[threading.Thread] = []
         self.stop_worker: Callable[[], None] = self.close
@@ -37,7 +36,7 @@ class HandlerThreads:
             raise
 
     async def run_handler(self, task: Task) -> None:
-        future: asyncio.Future[Exception | None] = self._loop.create_future()
+        future: asyncio.Future[Exception | None] = asyncio.get_running_loop().create_future()
         self._calls.put((task, future))
         try:
             error = await asyncio.shield(future)
@@ -59,7 +58,7 @@ class HandlerThreads:
     def _run_call(self, task: Task, future: asyncio.Future[Exception | None]) -> None:
         error = _call_handler(self._handler, task)
         with contextlib.suppress(RuntimeError):  # The loop is closed.
-            self._loop.call_soon_threadsafe(future.set_result, error)
+            future.get_loop().call_soon_threadsafe(future.set_result, error)
 
 
 def _call_handler(handler: Callable[[Task], object], task: Task) -> Exception | None:

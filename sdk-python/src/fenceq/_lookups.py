@@ -35,11 +35,10 @@ class Lookups:
         for queue in queues if len(queues) > 1 else ():
             if queue not in self._groups_by_queue:
                 response = await self._look_up(deadline, queue, omitPartitions="true")
-                if isinstance(response, FenceqError):
-                    if not response.is_retryable:
-                        refused_queues.add(queue)
-                elif "orderingGroup" in response:
+                if isinstance(response, dict) and "orderingGroup" in response:
                     self._groups_by_queue[queue] = response["orderingGroup"]
+                elif isinstance(response, dict) or not response.is_retryable:
+                    refused_queues.add(queue)
         return refused_queues
 
     async def is_committed(self, key: str, queue: str, task_key: str, digest: int | None, deadline: float) -> bool:

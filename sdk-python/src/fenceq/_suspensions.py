@@ -87,8 +87,7 @@ class Suspensions:
     async def check_call(self, key: str, call: OrderedCall) -> FenceqError | None:
         """Records and returns a rejection if `call` would overtake an uncommitted task."""
         unconfirmed = {task.task_key: task for task in call.tasks}
-        refused_queues = await self._lookups.look_up_groups(self._list_queues(key, call), call.deadline)
-        self._decide_resumes(key, refused_queues)
+        refused_queues = await self._look_up_groups(key, call)
         while not call.rejection:
             if self._are_all_keys_suspended:
                 return self._reject(key, call, call.queue, "too many enqueues have failed; resume all ordering keys")
@@ -96,6 +95,9 @@ class Suspensions:
             if not conflict:
                 return None
             task, failed = conflict
+            if failed.resumes and monotonic() < call.deadline:
+                refused_queues = await self._look_up_groups(key, call)
+                continue
             # A late try or another client may have committed the failed task. A duplicate overtakes nothing.
             may_look_up, lookup_time = failed.is_repeatable and task.call_time >= failed.checked_time, monotonic()
             if may_look_up and await self._is_committed(key, failed, call.deadline):
@@ -256,10 +258,14 @@ class Suspensions:
     def _get_failed_tasks(self, key: str) -> Mapping[tuple[str, str], _FailedTask]:
         return self._failed_tasks_by_key.get(key, {})
 
-    def _list_queues(self, key: str, call: OrderedCall) -> set[str]:
+    async def _look_up_groups(self, key: str, call: OrderedCall) -> set[str]:
+        """Also decides the pending resumes. Returns the queues whose lookup was refused."""
         failures = [*self._get_failed_tasks(key).values(), *filter(None, [call.rejection])]
         resumed_queues = {resume.queue for each in failures for resume in each.resumes if resume.queue is not None}
-        return {call.queue, *(each.queue for each in failures), *resumed_queues}
+        queues = {call.queue, *(each.queue for each in failures), *resumed_queues}
+        refused_queues = await self._lookups.look_up_groups(queues, call.deadline)
+        self._decide_resumes(key, refused_queues)
+        return refused_queues
 
     async def _is_committed(self, key: str, task: EncodedTask | _FailedTask, deadline: float) -> bool:
         return await self._lookups.is_committed(key, task.queue, task.task_key, task.content_digest, deadline)

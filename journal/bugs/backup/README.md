@@ -10,7 +10,7 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [A delayed Python or Go enqueue overtook the replay](delayed-http-enqueue-overtakes-replay.md)
 - [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
 - [A follower on a new disk destroyed the shipped backup](new-disk-reuses-file-names.md)
-- [A follower stayed in a slot that a recovery had dropped](follower-in-dropped-slot.md)
+- [After a recovery, a follower silently left out shards](follower-in-dropped-slot.md)
 - [A follower that started during a restore reported cuts that could not be restored](follower-during-restore.md)
 - [A mistyped backup name fixed a database's shard count](mistyped-backup-fixed-shard-count.md)
 - [A PostgreSQL backup of large tasks exhausted the heap](backup-of-large-tasks.md)

@@ -1,6 +1,7 @@
 package io.fenceq.cli.backup;
 
 import com.google.common.primitives.Ints;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
@@ -62,6 +63,9 @@ final class BackupFollower {
 
     private static final int MAX_SHARDS_PER_READ = 64;
 
+    /** Each cut gets new probes, but not each failed attempt. */
+    private static final long PROBE_INTERVAL_MILLIS = 1_000;
+
     private final ShardStream stream;
     private final SegmentDirectory directory;
     private final Limits limits;
@@ -81,6 +85,10 @@ final class BackupFollower {
     /** The last file that is known to be missing or damaged, or 0. Only the cuts of a later base can be restored. */
     private long damagedNumber;
 
+    /** The store's leases from before the next cut, against which the replayed ones are checked. */
+    private Map<ShardLocation, LeaseRecord> probedLeases = Map.of();
+
+    private long probeMillis;
     private boolean hasReportedUnfinishedRestore;
     private FollowerState state;
     private long recordBytes;
@@ -182,18 +190,17 @@ final class BackupFollower {
             return false;
         }
         long startMillis = clock.millis();
-        StoreLayout earlierLayout = stream.getLayout();
+        if (Math.abs(startMillis - probeMillis) >= PROBE_INTERVAL_MILLIS) {
+            probedLeases = stream.probeLeases();
+            probeMillis = startMillis;
+        }
         Optional<List<LogPosition>> positions = stream.takeCut();
         if (positions.isEmpty()) return false;
         Instant end = Instant.ofEpochMilli(clock.millis() + 1);
-        StoreLayout layout = stream.getLayout();
         return runOrRestart(() -> {
             if (!state.shards.readThroughCut(stream, positions.orElseThrow(), this::addCommits)) return false;
-            // The cut has the seal of every move that was published before it. Only a recovery moves a shard without
-            // one.
-            if (state.shards.isBehindLayout(earlierLayout))
-                throw new StreamGapException("a recovery has replaced the copy of a shard that had moved");
-            if (state.shards.isBehindLayout(layout) || !state.unfinishedShards.isEmpty()) return false;
+            state.shards.checkLeases(probedLeases, shardCount);
+            if (!state.unfinishedShards.isEmpty()) return false;
             var cut = new SegmentHeader.Cut(Instant.ofEpochMilli(Math.min(startMillis, state.endOfHistoryMillis)), end);
             writeSegment(cut);
             finishCut(cut);

@@ -1,10 +1,11 @@
 package io.fenceq.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
-import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.stream.CommitPage;
 import io.fenceq.store.stream.HandOver;
@@ -59,12 +60,28 @@ final class FollowedShards {
         return null;
     }
 
-    /** Returns whether {@code layout} has a shard in a later slot than the one that is followed. */
-    boolean isBehindLayout(StoreLayout layout) {
-        return entries.stream()
-                .flatMap(entry -> entry.position().leasesByShard().keySet().stream())
-                .anyMatch(
-                        slot -> layout.getLocation(layout.getShardOfSlot(slot)).slot() > slot);
+    /**
+     * Throws if a shard is behind its location or lease in {@code storedLeases}, which the store had before the current positions. Those
+     * positions have the seal of every move until then, so only a recovery can cause that.
+     */
+    void checkLeases(Map<ShardLocation, LeaseRecord> storedLeases, int shardCount) throws StreamGapException {
+        Map<Integer, ShardLocation> locationsByShard =
+                Maps.uniqueIndex(storedLeases.keySet(), location -> location.slot() % shardCount);
+        for (Entry entry : entries) {
+            for (Map.Entry<Integer, LeaseRecord> followed :
+                    entry.position().leasesByShard().entrySet()) {
+                int slot = followed.getKey();
+                ShardLocation location = requireNonNull(locationsByShard.get(slot % shardCount));
+                LeaseRecord stored = requireNonNull(storedLeases.get(location));
+                LeaseRecord replayed = followed.getValue();
+                boolean isLeaseBehind =
+                        replayed.epoch() < stored.epoch() || replayed.lastSequence() < stored.lastSequence();
+                if (slot < location.slot() || (slot == location.slot() && isLeaseBehind)) {
+                    throw new StreamGapException("the commits of slot " + slot + " lead to " + replayed
+                            + ", but the store has reached " + stored + " in " + location + ", as after a recovery");
+                }
+            }
+        }
     }
 
     /** Returns the positions of {@code group}, earliest first. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.shard.takeover.RestoredRows;
+import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
@@ -342,12 +343,32 @@ final class ContinuousBackupTest {
         }
     }
 
-    /** After a loss in a move's target, the follower's replay refuses the drop of that slot, so only the layout shows the recovery. */
+    /** The position in the hand-over survives the loss, but the lease in it does not. */
+    @Test
+    void reportsAGapIfTheTargetOfAMoveHasLostTheEndOfItsImport() throws Exception {
+        writeCuts(startFollower(), 1);
+        var move = new ShardMove(source.locateShard(1), new ShardLocation(0, 1 + SHARD_COUNT));
+        new ShardMover(source, source, () -> random.nextLong(2, Long.MAX_VALUE)).moveShard(move, () -> {});
+        source.rollBackGroup(0, source.countEntries(0) - 1);
+        source.adoptLayout(source.getLayout().withLocations(List.of(move.target())));
+        source.appendEntry(
+                0,
+                DataLossMarker.createOperations(
+                        move.target().slot(), source.getCopy(move.target()).getLease(), 1, 1L << 40));
+
+        BackupFollower follower = startFollower();
+        while (follower.getStatus().lastGapMillis() == 0) assertFalse(follower.writeCut());
+        assertTrue(
+                reports.stream().anyMatch(report -> report.contains("but the store has reached")), reports::toString);
+    }
+
+    /** A recovery does not drop a slot that a rollback has left unwritten, so only the layout shows the change. */
     @Test
     void reportsAGapIfTheLayoutHasMovedAShardWithoutASeal() throws Exception {
         BackupFollower follower = startFollower();
         writeCuts(follower, 1);
         source.adoptLayout(source.getLayout().withLocations(List.of(new ShardLocation(0, 1 + SHARD_COUNT))));
+        now = now.plusSeconds(2);
 
         while (follower.getStatus().lastGapMillis() == 0) assertFalse(follower.writeCut());
     }

@@ -6,6 +6,7 @@ import io.fenceq.simulation.runtime.Node;
 import io.fenceq.simulation.runtime.Scheduler;
 import io.fenceq.simulation.runtime.SimulatedCopies;
 import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.ShardLocation;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -75,6 +77,11 @@ final class SimulatedCommand implements SlotStore, ShardStream, Rebalancer.Host 
     @Override
     public StoreLayout readLayout() throws IOException, InterruptedException {
         return LayoutRow.readLayout(this);
+    }
+
+    @Override
+    public Map<ShardLocation, LeaseRecord> probeLeases() throws IOException, InterruptedException {
+        return readLeases(readLayout().locations());
     }
 
     @Override

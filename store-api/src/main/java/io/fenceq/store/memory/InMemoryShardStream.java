@@ -1,6 +1,7 @@
 package io.fenceq.store.memory;
 
 import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -163,6 +165,13 @@ public final class InMemoryShardStream implements ShardStream, SlotStore {
     @Override
     public boolean isSpaceLow(int group) {
         return false;
+    }
+
+    @Override
+    public Map<ShardLocation, LeaseRecord> probeLeases() {
+        return layout.locations().stream()
+                .collect(Collectors.toMap(
+                        location -> location, location -> getCopy(location).getLease()));
     }
 
     @Override

@@ -1,10 +1,12 @@
 package io.fenceq.store.stream;
 
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.StoreLayout;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -32,6 +34,9 @@ public interface ShardStream extends AutoCloseable {
 
     /** Returns the current layout. */
     StoreLayout readLayout() throws IOException, InterruptedException;
+
+    /** Returns the location of each shard in the current layout, with its lease. */
+    Map<ShardLocation, LeaseRecord> probeLeases() throws IOException, InterruptedException;
 
     /** Returns the last committed entry of {@code group}, or an earlier one during a change of its leader. */
     LogPosition readEndPosition(int group) throws IOException, InterruptedException;

@@ -119,6 +119,11 @@ public final class RaftShardStream implements ShardStream {
     }
 
     @Override
+    public Map<ShardLocation, LeaseRecord> probeLeases() throws IOException, InterruptedException {
+        return slotStore.readLeases(readLayout().locations());
+    }
+
+    @Override
     public LogPosition readEndPosition(int groupIndex) throws IOException, InterruptedException {
         Group group = getGroup(groupIndex);
         return group.callLeader(Messages.READ_END_POSITION, body -> {}, group::decodePosition);

@@ -22,7 +22,8 @@ These were compared by reasoning, not measured.
 The owner adds up the age that the client states, the time for which a broker held the headers, the delay of the stream, and the time since the gateway began the call, which follows from the call's deadline.
 Each part is an upper bound on one clock. Shard time never runs fast, so subtracting the age gives a time no later than the first try. An error therefore lengthens the retention, which is a minimum anyway.
 
-The same delay enforces `timeout_millis`, at the one place where an enqueue is decided. No hop or queue can then restart it.
+The time since the gateway began the call enforces `timeout_millis`, at the one place where an enqueue is decided. No hop or queue can then restart it. The gateway itself refuses an enqueue that a pause of its own may have outlasted.
+The first version also counted the stream's delay. That is only an upper bound: in one of 600 simulated seeds, a client that had paused at its stream's start and whose clock drifted had every enqueue refused, for good.
 
 `CallOrder.age_millis` also asks for a refusal after a restore, which a task without an ordering key does not need. Such tasks state `retry_age_millis` instead.
 The Python and Go SDKs combine calls into one request, which has the age of its oldest. If a younger call meets a finished task key there, it is sent again alone, because that key may have expired before the call.

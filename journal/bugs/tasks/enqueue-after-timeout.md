@@ -6,7 +6,7 @@
 
 **Cause.** The parts of a batch lacked the timeout. Only the admission queue checked it, and counted from each arrival at an owner.
 
-**Fix.** The parts carry it, and the owner compares it with the [whole delay](../../request-age.md) each time before it decides. That also covers a stream's delay, the gateway's retries, the ancestors of a split, and waits for reads.
+**Fix.** The parts carry it, and the owner compares it with the [time since the request reached its gateway](../../request-age.md) each time before it decides. That also covers the gateway's retries, the ancestors of a split, and waits for reads.
 
 **Cost.** An enqueue whose read outlasts its timeout is now refused with `UNAVAILABLE`, although it had started.
 

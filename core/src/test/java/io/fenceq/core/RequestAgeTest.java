@@ -8,8 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.TextFormat;
+import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Response;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +122,32 @@ class RequestAgeTest {
         broker.await(timely);
 
         assertTrue(response.contains("UNAVAILABLE") && response.contains("timeoutMillis=100"), response);
+        assertEquals(List.of("first", "timely"), broker.drainTasks());
+    }
+
+    @Test
+    void streamWhoseClockHasFallenBehindStillMeetsItsTimeouts() throws TextFormat.ParseException {
+        var stream = broker.openStream(new ArrayList<>());
+        stream.onFrame(TextFormat.parse("worker_time_millis: 500", ClientFrame.class));
+        broker.advanceMillis(2_000);
+
+        String enqueue = formatEnqueue("charge", "timeout_millis: 300");
+        stream.onFrame(TextFormat.parse("worker_time_millis: 501 requests {" + enqueue + "}", ClientFrame.class));
+        broker.advanceMillis(10);
+
+        assertEquals(List.of("charge"), broker.drainTasks());
+    }
+
+    @Test
+    void enqueueIsNotAppliedAfterAPauseThatExceedsItsTimeout() throws TextFormat.ParseException {
+        enqueueTask("first", "");
+        var stream = broker.openStream(new ArrayList<>());
+        broker.pauseMillis(3_000);
+
+        String enqueue = formatEnqueue("late", "timeout_millis: 300");
+        stream.onFrame(TextFormat.parse("requests {" + enqueue + "}", ClientFrame.class));
+        enqueueTask("timely", "timeout_millis: 9000");
+
         assertEquals(List.of("first", "timely"), broker.drainTasks());
     }
 

@@ -105,10 +105,15 @@ public final class ShardCall {
         return !tasks.isEmpty();
     }
 
-    /** Returns an upper bound of the time since the client sent this try of an enqueue, as far as the brokers can measure it. */
-    public long getDelayMillis(long nowMillis) {
+    /** Returns an upper bound of the time since the gateway began the call of an enqueue. */
+    public long getElapsedMillis(long nowMillis) {
         long gatewayArrivalMillis = deadlineMillis - extensionMillis - Context.CALL_TIMEOUT_MILLIS;
-        return transitMillis + Math.max(0, nowMillis - gatewayArrivalMillis);
+        return Math.max(0, nowMillis - gatewayArrivalMillis);
+    }
+
+    /** Returns an upper bound of the time since the client sent this try. It is far too high if the client's clock is slow. */
+    public long getDelayMillis(long nowMillis) {
+        return transitMillis + getElapsedMillis(nowMillis);
     }
 
     /** Like {@link #getDelayMillis}, but since the client's first try. */

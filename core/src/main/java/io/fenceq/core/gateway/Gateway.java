@@ -41,6 +41,8 @@ import io.fenceq.core.ratelimit.PermitSource;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Link;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -48,6 +50,7 @@ import io.fenceq.protocol.v1.ServerFrame;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway validates and admits its clients' requests, and takes them to their owners. */
 public final class Gateway implements Role {
@@ -187,6 +190,7 @@ public final class Gateway implements Role {
             Principal principal, Request request, CallerStatus caller, Consumer<Response> callback) {
         Problem problem = Permissions.findProblem(principal, request);
         if (problem == null) problem = validator.findProblem(request);
+        if (problem == null) problem = findTimeoutInPause(request);
         boolean isOverShare = problem == null && !queueShares.hasCapacity(request);
         if (problem != null || !admission.hasCapacity(request) || (isOverShare && !queueShares.admitsSample(request))) {
             callback.accept(
@@ -207,6 +211,17 @@ public final class Gateway implements Role {
         if (Enqueues.countTasks(request) > 0) call.transitMillis = getTransitMillis(caller);
         startCall(call, Changes.addRequestId(request, context.random));
         return caller::markDisconnected;
+    }
+
+    /** An owner counts a timeout from the start of the gateway's call, which a pause can have delayed. */
+    private @Nullable Problem findTimeoutInPause(Request request) {
+        if (Enqueues.countTasks(request) == 0
+                || router.pauses.getPauseMillis() * Context.MILLISECOND <= Enqueues.getTimeoutNanos(request))
+            return null;
+        return Problems.create(
+                ErrorCode.UNAVAILABLE,
+                "a pause of the broker may have delayed the request beyond timeoutMillis="
+                        + request.getTimeoutMillis());
     }
 
     /** Counts {@code request} against the limits, until the returned callback passes its response to {@code callback}. */

@@ -47,6 +47,7 @@ final class StreamCall extends EncodedCall {
     static boolean tryStart(ClientStream stream, EncodedRequest request) {
         if (request.length >= Call.BYTES_PER_EXTENSION_SECOND) return false;
         Gateway gateway = stream.gateway;
+        if (request.hasTimeout() && gateway.router.pauses.getPauseMillis() > 0) return false;
         String queue = request.getQueue();
         if (!gateway.admission.hasCapacity(queue == null ? 0 : 1, queue == null, request.estimateHeapBytes()))
             return false;

@@ -165,9 +165,10 @@ public final class Checkers {
         };
     }
 
-    /** An enqueue must be refused once its caller has stopped waiting. */
+    /** An enqueue must be refused once its caller has stopped waiting. The outcome is then unknown if an earlier copy is in doubt. */
     private boolean isTimeout(Request request, long arrivalNanos, EnqueueResult result) {
-        return result.getProblem().getCode() == ErrorCode.UNAVAILABLE
+        ErrorCode code = result.getProblem().getCode();
+        return (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN)
                 && scheduler.getTimeNanos() - arrivalNanos + MAX_DELAY_ERROR_NANOS >= Enqueues.getTimeoutNanos(request);
     }
 

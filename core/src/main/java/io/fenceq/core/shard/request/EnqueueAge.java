@@ -23,7 +23,7 @@ final class EnqueueAge {
         long nowMillis = getNowMillis(shard);
         long timeoutMillis = Integer.toUnsignedLong(call.timeoutMillis);
         // The clocks of the gateway and the owner are each rounded down to a millisecond.
-        if (timeoutMillis != 0 && call.getDelayMillis(nowMillis) > timeoutMillis + 1)
+        if (timeoutMillis != 0 && call.getElapsedMillis(nowMillis) > timeoutMillis + 1)
             return "the request did not start within timeoutMillis=" + timeoutMillis;
         // A call's normal time at the brokers is subtracted from the limit instead.
         long delayMillis = Math.max(call.transitMillis, call.getDelayMillis(nowMillis) - CALL_TIMEOUT_MILLIS);

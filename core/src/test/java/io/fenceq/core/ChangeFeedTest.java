@@ -15,11 +15,13 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.FeedCursorState;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GroupEvent;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.ListEventsResponse;
+import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +29,6 @@ import java.util.Base64;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,18 +64,23 @@ class ChangeFeedTest {
         assertEquals(List.of("QUEUE_PAUSED", "QUEUE_UPDATED"), readEvents());
     }
 
+    /** The first three changes reach only the catalog before the last one is copied to the partitions. */
     @Test
-    void recordsEachOfConcurrentQueueChanges() {
-        List<List<Response>> updates = Stream.of("paused: true", "max_attempts: 3", "paused: false", "max_attempts: 4")
-                .map(settings -> broker.submit("update_queue {queue: 'charges' settings {" + settings + "}}"))
-                .toList();
-        for (List<Response> update : updates) assertTrue(broker.await(update).hasUpdateQueue());
+    void recordsQueueChangesThatALaterOneHasOvertaken() {
+        for (QueueSettings.Builder settings : List.of(
+                QueueSettings.newBuilder().setPaused(true),
+                QueueSettings.newBuilder().setMaxAttempts(3),
+                QueueSettings.newBuilder().setPaused(false))) {
+            var update = ShardRequest.newBuilder().setShard(Context.CATALOG_SHARD);
+            update.getRequestBuilder()
+                    .getUpdateQueueBuilder()
+                    .setQueue("charges")
+                    .setSettings(settings);
+            assertEquals(1, broker.callOwner(update).getQueuesCount());
+        }
+        broker.call("update_queue {queue: 'charges' settings {max_attempts: 4}}");
 
-        List<String> events = readEvents();
-        assertEquals(4, events.size());
-        assertEquals(
-                List.of("QUEUE_PAUSED", "QUEUE_RESUMED"),
-                events.stream().filter(event -> !event.equals("QUEUE_UPDATED")).toList());
+        assertEquals(List.of("QUEUE_PAUSED", "QUEUE_RESUMED", "QUEUE_UPDATED", "QUEUE_UPDATED"), readEvents());
     }
 
     @ParameterizedTest

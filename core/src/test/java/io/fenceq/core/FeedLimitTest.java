@@ -3,10 +3,13 @@ package io.fenceq.core;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.ListEventsResponse;
 import io.fenceq.protocol.v1.Response;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -44,23 +47,36 @@ class FeedLimitTest {
     @Test
     void keepsAPageOfLargeEventsWithinItsLimit() {
         SingleBroker broker = createFeed(/* maxPendingBytes= */ 64 << 20);
+        String queue = "q".repeat(200);
+        broker.createQueue(queue, "");
         int taskCount = 4 * PARTITION_COUNT;
         for (int index = 0; index < taskCount; index++) {
             String key = "k".repeat(500) + index;
-            broker.enqueueTasks("charges", key, key);
+            broker.enqueueTasks(queue, key, key);
         }
-        for (var tasks = broker.leaseTasks(); !tasks.isEmpty(); tasks = broker.leaseTasks())
-            tasks.forEach(task -> broker.failTask(task, "permanent: true error: '" + "\uD83D\uDE00".repeat(512) + "'"));
+        List<LeasedTask> tasks = new ArrayList<>();
+        while (tasks.size() < taskCount) tasks.addAll(broker.leaseTasks());
+        String cursor = Iterables.getLast(readPages(broker, "")).getCursor();
+        for (LeasedTask task : tasks)
+            broker.failTask(task, "retry_delay_millis: 3600000 error: '" + "\uD83D\uDE00".repeat(512) + "'");
 
-        int eventCount = 0;
-        var page = ListEventsResponse.newBuilder().setHasMore(true).build();
-        while (page.getHasMore()) {
-            page = broker.call("list_events {group: 'payments' page_size: 10000 cursor: '" + page.getCursor() + "'}")
-                    .getListEvents();
-            assertTrue(page.toBuilder().clearCursor().build().getSerializedSize() <= (3 << 20) + 2);
-            eventCount += page.getEventsCount();
-        }
-        assertEquals(4 * taskCount, eventCount);
+        List<ListEventsResponse> pages = readPages(broker, cursor);
+        assertEquals(
+                taskCount,
+                pages.stream().mapToInt(ListEventsResponse::getEventsCount).sum());
+        for (ListEventsResponse page : pages)
+            assertTrue(page.toBuilder().clearCursor().clearHasMore().build().getSerializedSize() <= 3 << 20);
+    }
+
+    private static List<ListEventsResponse> readPages(SingleBroker broker, String firstCursor) {
+        List<ListEventsResponse> pages = new ArrayList<>();
+        do {
+            String cursor =
+                    pages.isEmpty() ? firstCursor : Iterables.getLast(pages).getCursor();
+            pages.add(broker.call("list_events {group: 'payments' page_size: 10000 cursor: '" + cursor + "'}")
+                    .getListEvents());
+        } while (Iterables.getLast(pages).getHasMore());
+        return pages;
     }
 
     private static SingleBroker createFeed(long maxPendingBytes) {

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SignalTest {
@@ -86,12 +85,13 @@ class SignalTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "'', true",
-        "await_signal {name: \"reversed\" timeout_millis: 1000}, true",
-        "await_signal {name: \"settled\" timeout_millis: 1000}, false"
-    })
-    void signalOfATimedOutStepIsLateUnlessTheNextStepAwaitsIt(String stepFields, boolean isLate) {
+    @ValueSource(
+            strings = {
+                "",
+                "await_signal {name: 'reversed' timeout_millis: 1000}",
+                "await_signal {name: 'settled' timeout_millis: 1000}"
+            })
+    void signalOfATimedOutStepIsLateInEveryNextStep(String stepFields) {
         broker.enqueueTasks("charges", "account", "a");
         awaitSignal(broker.leaseTask("a"));
         broker.advanceMillis(60_100);
@@ -102,11 +102,9 @@ class SignalTest {
         assertFalse(
                 broker.call(createSignal("a", "other", "ok")).getSendSignal().getLate());
         for (int count = 0; count < 2; count++)
-            assertEquals(
-                    isLate,
-                    broker.call(createSignal("a", "settled", "ok"))
-                            .getSendSignal()
-                            .getLate());
+            assertTrue(broker.call(createSignal("a", "settled", "ok"))
+                    .getSendSignal()
+                    .getLate());
     }
 
     @Test

@@ -58,6 +58,15 @@ class SplitIdentityTest {
         broker.assertFails(ErrorCode.TASK_KEY_CONFLICT, lookUp + "1}");
     }
 
+    @Test
+    void checksThePredecessorBeforeATaskKeyOfTheAncestor() {
+        enqueueTask(STAYING_KEY, "transfer", "");
+        splitGroup();
+
+        broker.assertFails(
+                ErrorCode.PREDECESSOR_MISSING, createEnqueue(MOVING_KEY, "transfer", "after {task_key: 'missing'}"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"all_states: true", "state: WAITING"})
     void repairByFilterChangesTheTaskThatItHasFound(String filter) {

@@ -49,12 +49,11 @@ public final class SignalRecords {
         return next.setAwaitedName(awaitedName).clearIsTimedOut().build();
     }
 
-    /** Returns whether the latest step that awaited the signal {@code name} was handed out without it. */
+    /** Returns whether any step has been handed out without the signal {@code name} that it awaited. */
     public static boolean isLate(@Nullable TaskSignals signals, String name) {
-        if (signals == null) return false;
-        return signals.getAwaitedName().equals(name)
-                ? signals.getIsTimedOut()
-                : signals.getTimedOutNamesList().contains(name);
+        return signals != null
+                && ((signals.getIsTimedOut() && signals.getAwaitedName().equals(name))
+                        || signals.getTimedOutNamesList().contains(name));
     }
 
     /** Keeps only what recognizes a repeated signal. */

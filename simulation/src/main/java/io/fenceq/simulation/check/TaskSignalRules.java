@@ -24,11 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * A confirmed signal is committed, and stays with its task. A step that awaits one is delayed only until the task has it, times
- * out only after its timeout and without it, and gets the same signal in all attempts. A signal is late if the latest step that
+ * out only after its timeout and without it, and gets the same signal in all attempts. A signal is late exactly if a step that
  * awaited it has timed out.
  */
 final class TaskSignalRules implements Invariant {
@@ -102,12 +101,12 @@ final class TaskSignalRules implements Invariant {
 
     private void checkLateness(AppliedCommit.TaskChange change, ReceivedSignal signal) {
         boolean hasTimedOut = timedOutNamesByTask.containsEntry(change.task(), signal.getName());
-        // The commit can begin or end a step on either side of the signal.
-        boolean mayBeAwaited = Stream.of(
-                        change.before().getSignals(), change.after().getSignals())
-                .anyMatch(signals -> signals.getAwaitedName().equals(signal.getName()) && !signals.getIsTimedOut());
+        // A step times out only while its signal is absent, so a timeout in the same commit has preceded the signal.
+        // The record does not show that timeout if the commit has also cancelled the task.
+        boolean mayHideTimeout = CommittedTask.isRetired(change.after())
+                && change.after().getAttempt() > change.before().getAttempt();
         checkInvariant(
-                signal.getIsLate() ? hasTimedOut : !hasTimedOut || mayBeAwaited,
+                signal.getIsLate() ? hasTimedOut || mayHideTimeout : !hasTimedOut,
                 "%s has received %s with hasTimedOut=%s",
                 change.task(),
                 signal,

@@ -2,6 +2,7 @@
 
 Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [`expectedSuccessorCount` was ignored for a scheduled or unkeyed task](successor-count-ignored.md)
 - [A cancellation by ordering key cancelled later tasks](cancellation-by-key-cancels-later-tasks.md)
 - [A cancellation of all waiting tasks counted as a purge](cancellation-by-filter-counts-as-purge.md)
 - [A change was taken for the repeat of another one](change-id-omits-labels.md)

@@ -31,6 +31,7 @@ Deduplication, receipts, lease times and the order of enqueues in a broker. The 
 - [Fencing tokens fell after an ordering group was created again](recreated-group-fencing-tokens.md)
 - [One task key in a partition and its ancestor broke repeats and purges](task-key-in-two-partitions-of-a-lineage.md)
 - [gRPC ignored an unknown field of `after`](unknown-field-of-predecessor.md)
+- [One task of a batch was reported as not applied while its first try was on its way](batch-task-refused-while-in-doubt.md)
 - [The feed cursor of another cluster was accepted](feed-cursor-of-another-cluster.md)
 - [The feed lacked concurrent queue changes and restored leases](feed-lacks-queue-changes-and-restored-leases.md)
 - [The repeat of a failed batch was refused for ever](repeated-batch-refused.md)

@@ -8,11 +8,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.TextFormat;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.PartitionRecord;
+import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.EnqueueTasksResponse;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
@@ -278,6 +282,28 @@ class DeduplicationWindowTest {
     void deduplicatesWithinOneBatch() {
         broker.call("enqueue_tasks {tasks {" + formatTask("first") + "} tasks {" + formatTask("repeat") + "}}");
         assertEquals(List.of("first"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, OVERLOADED", "true, OUTCOME_UNKNOWN"})
+    void refusesOneTaskOfABatchAsNotAppliedOnlyIfNoEarlierTryIsInDoubt(boolean isInDoubt, ErrorCode expected)
+            throws Exception {
+        enqueueTask("first");
+        broker.setSpaceLow(true);
+        Queue queue = broker.call("get_queue {queue: 'q'}").getGetQueue();
+        var batch = ShardRequest.newBuilder()
+                .setShard(queue.getPartitions(0).getShard())
+                .addAllQueueIds(List.of(queue.getQueueId(), queue.getQueueId()))
+                .setGroupId(queue.getQueueId())
+                .addAllCallIds(List.of(7, 8))
+                .setIsInDoubt(isInDoubt);
+        TextFormat.merge(
+                "enqueue_tasks {tasks {" + formatTask("first") + "} tasks {queue: 'q' task_key: 'new' payload: ''}}",
+                batch.getRequestBuilder());
+
+        EnqueueTasksResponse response = broker.callOwner(batch).getResponse().getEnqueueTasks();
+        assertTrue(response.getResults(0).getTask().getDuplicate());
+        assertEquals(expected, response.getResults(1).getProblem().getCode());
     }
 
     @ParameterizedTest

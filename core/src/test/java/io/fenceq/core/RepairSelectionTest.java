@@ -167,6 +167,21 @@ class RepairSelectionTest {
         assertEquals(TaskState.CANCELLED, broker.getTask("q", "a-3").getState());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ordering_key: 'a' schedule_at: "})
+    void checksTheExpectedSuccessorCountOfATaskWithoutSuccessors(String fields) {
+        broker.createQueue("q", "");
+        broker.call("enqueue_task {queue: 'q' task_key: 't' payload: '' " + fields
+                + (fields.isEmpty() ? "" : broker.getWallMillis() + 60_000) + "}");
+        String cancellation =
+                "repair_task {queue: 'q' task_key: 't' action: CANCEL successors: CANCEL_SUCCESSORS expected_successor_count: ";
+
+        broker.assertFails(TASK_STATE_CONFLICT, cancellation + "1}");
+        assertEquals(
+                TaskState.CANCELLED,
+                broker.call(cancellation + "0}").getRepairTask().getState());
+    }
+
     @Test
     void redrivesAStepWhoseFirstQueueIsNotCachedBeforeItsSuccessor() {
         broker.createQueue("first", "");

@@ -310,7 +310,12 @@ final class EnqueueOperation extends RequestOperation {
                 enqueue(item, output);
                 output.endMessage(taskOffset);
             } else {
-                output.writeMessage(EnqueueResult.PROBLEM_FIELD_NUMBER, item.refusal);
+                // A retryable refusal says that nothing was applied, but an earlier try can still arrive.
+                output.writeMessage(
+                        EnqueueResult.PROBLEM_FIELD_NUMBER,
+                        call.isInDoubt && item.refusal.getRetryable()
+                                ? Problems.create(ErrorCode.OUTCOME_UNKNOWN, item.refusal.getDetail())
+                                : item.refusal);
             }
             output.endMessage(resultOffset);
         }

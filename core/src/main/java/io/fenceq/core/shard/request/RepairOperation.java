@@ -166,7 +166,9 @@ final class RepairOperation extends TaskKeyOperation {
         boolean includesSuccessors = task.hasOrderingKey()
                 && !task.isScheduled()
                 && repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS;
-        boolean canCancel = includesSuccessors ? cancelSuccessors(task) : shard.lifecycle.requireKeyRelease(this, task);
+        boolean canCancel = includesSuccessors
+                ? cancelSuccessors(task)
+                : shard.lifecycle.requireKeyRelease(this, task) && checkExpectedSuccessors(List.of());
         if (!canCancel) return false;
         if (isDeferred(task)) {
             shard.lifecycle.setPendingCancellation(

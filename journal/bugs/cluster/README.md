@@ -15,5 +15,6 @@ Cluster identity, broker membership, and slow or broken links. The [journal](../
 - [Large payloads were not delivered over a slow link from the store](large-reads-on-slow-store-link.md)
 - [No progress while the brokers are cut off from each other](brokers-cut-off-from-each-other.md)
 - [No progress while the store's leader is cut off from the brokers](unreachable-store-leader.md)
+- [Other sets never learned the new addresses of set 0](outdated-addresses-of-set-0.md)
 - [Store addresses of two clusters](addresses-of-two-clusters.md)
 - [Two running brokers with one name replaced each other](two-brokers-with-one-name.md)

@@ -21,6 +21,7 @@ Detecting corrupt, copied or rolled-back data of a store node. The [journal](../
 - [`chmod -R` made intact replicas suspect](chmod-makes-replicas-suspect.md)
 - [Copies from before the first entry resumed as a new store](copies-from-before-first-entry.md)
 - [Expired events stayed on disk while another feed of their shard was busy](expired-events-behind-busy-feed.md)
+- [Moved shards kept their disk space](moved-shards-keep-disk-space.md)
 - [Restarts after a move of all volumes needed an operator](restart-after-survey-of-copies.md)
 - [Restarts filled the disk](restarts-fill-the-disk.md)
 - [The emptied first replica elected itself](first-replica-elects-itself.md)

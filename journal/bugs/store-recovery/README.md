@@ -11,6 +11,7 @@
 - [A lost disk that 0.4.0 wrote kept its abandoned state](lost-disk-of-earlier-release.md)
 - [A lost disk that returned after a recovery kept its state](lost-disk-returns.md)
 - [A lost disk that started first voted after a recovery (partly open)](lost-disk-starts-first.md)
+- [A new replica served during an unfinished recovery](new-replica-lacks-recovery-lock.md)
 - [A recovered replica exited once more](recovered-replica-exits-again.md)
 - [A recovered shard recorded no feed events](recovered-shard-records-no-events.md)
 - [A recovery of store nodes started no replay](recovery-starts-no-replay.md)

@@ -1,5 +1,6 @@
 package io.fenceq.system;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,6 +16,7 @@ import io.fenceq.store.raft.StoreNode;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
@@ -157,6 +159,26 @@ class ReplicaSetsCommandTest {
         recoverSet(second, "--other-sets=" + first).assertSuccess("has recovered");
         recoverSet(first, "--other-sets=" + second).assertSuccess("has recovered");
         assertRows(first, "kept");
+    }
+
+    @Test
+    void tellsTheOtherSetsOfTheNewAddressOfSetZero() throws Exception {
+        String first = startSet(options -> options);
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+        writeRows(first, "kept");
+
+        String moved = LoopbackPorts.reserveAddress();
+        nodesByAddress.remove(first).close();
+        Files.move(getPath(first), getPath(moved));
+        startNode(moved, options -> options);
+
+        var admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
+        BlockingStore.retryUntil(
+                () -> assertDoesNotThrow(() -> admin.describeCluster(second, Duration.ofMinutes(1)))
+                        .findStoredLayout(),
+                layout -> layout.findSet(0).nodes().get(0).address().equals(moved));
+        assertRows(second, "kept");
     }
 
     private static CommandOutcome changeSets(String address, String change) throws Exception {

@@ -6,6 +6,7 @@ import io.fenceq.protocol.ContentDigest;
 import io.fenceq.protocol.Sha256;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ArchivedKeys;
+import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LogKeys;
 import io.fenceq.store.ReadResult;
 import java.nio.ByteBuffer;
@@ -196,7 +197,7 @@ public final class RowKeys {
     }
 
     public static ByteString forDataLoss() {
-        return ByteString.copyFrom(new byte[] {DATA_LOSS, 1});
+        return ByteString.copyFrom(DataLossMarker.createServedKey());
     }
 
     public static byte[] forPartitionTotals() {

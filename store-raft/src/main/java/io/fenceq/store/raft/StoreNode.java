@@ -13,6 +13,7 @@ import io.fenceq.store.raft.consensus.SettingsMismatchException;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.disk.TimedDisk;
 import io.fenceq.store.raft.consensus.host.ConsensusHost;
+import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.server.GroupReplica;
@@ -209,6 +210,7 @@ public final class StoreNode implements AutoCloseable {
         consensus.setSlowNodeSource(health::getDrainedName);
 
         RecoveryLock recoveryLock = new RecoveryLock(path);
+        consensus.setRecoveryLockSource(recoveryLock::hasFile);
         for (int group = 0; group < groupCount; group++)
             recoveryLock.requireMinEpoch(states.get(group), listShards(group), consensus.getLegacyMinEpoch(group));
         List<GroupReplica> groups = IntStream.range(0, groupCount)
@@ -243,6 +245,12 @@ public final class StoreNode implements AutoCloseable {
                             options.nodeName(), recoveryLock, consensus, states, this::listShards, onFatalError))
                     .start();
         }
+        var publishedLayout = new AppliedLayout(states.get(0));
+        addResource(new AddressPublisher(
+                () -> new ClusterDescription(
+                        host.getLayout(), host.getReplicas(), host.getReplicaSet(), publishedLayout.getEncoded()),
+                () -> consensus.getLog(0).isLeader() && !host.isRecoveryLocked(),
+                security));
         if (!options.isKeptWhenSlow()) health.startProbing(new HealthSubject(consensus, eventLoop));
         if (recoveryLock.hasFile()) LOG.warn("Brokers are refused: {}", StoreServer.RECOVERY_LOCK_REASON);
         if (options.writeTimeouts().rate() > 0) LOG.warn("Fault injection is on: {}", options.writeTimeouts());
@@ -387,6 +395,12 @@ public final class StoreNode implements AutoCloseable {
 
         @Override
         public boolean isRecoveryLocked() {
+            // A replica that has joined or lost its disk during the recovery has no lock of its own.
+            return recoveryLock.isLocked() || consensus.hasLockedPeer();
+        }
+
+        @Override
+        public boolean hasOwnRecoveryLock() {
             return recoveryLock.isLocked();
         }
 

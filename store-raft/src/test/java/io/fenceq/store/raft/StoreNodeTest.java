@@ -418,6 +418,25 @@ class StoreNodeTest {
         }
     }
 
+    /** A leader lacks its own lock if it has joined, or lost its disk, since the recovery began. */
+    @Test
+    void recoveryLockOfAnyReplicaStopsTheLeader() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, options -> options.setGroupCount(1))) {
+            cluster.startAndInitialize();
+            StoreAdmin admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
+            Store store = cluster.connect();
+            for (String address : cluster.getAddresses()) {
+                for (boolean isLocked : List.of(true, false)) {
+                    admin.setRecoveryLock(address, isLocked, TIMEOUT);
+                    BlockingStore.retryUntil(
+                            () -> CompletableFuture.supplyAsync(store::isWritable, cluster.clientLoop)
+                                    .join(),
+                            isWritable -> isWritable != isLocked);
+                }
+            }
+        }
+    }
+
     private static String readOwnerFromStream(StoreCluster cluster, String clientName) throws Exception {
         try (var stream = RaftShardStream.connect(TransportSecurity.PLAINTEXT, cluster.getAddresses(), clientName)) {
             return stream.readRows(stream.getLayout().getLocation(SHARD), new byte[0], 0)

@@ -95,12 +95,12 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
             case Messages.READ_EXPORT ->
                 replyWhenDone(connection, requestId, exports.readChunk(body), ExportChunk::encode);
             case Messages.ACCEPT_DATA_LOSS -> {
-                checkArgument(host.isRecoveryLocked(), "accepting a loss requires the recovery lock");
+                checkArgument(host.hasOwnRecoveryLock(), "accepting a loss requires the recovery lock");
                 startAuditRecord(connection, "recoverMajority", null).log("Operator action");
                 replyWhenDone(connection, requestId, host.acceptDataLoss(), (result, output) -> {});
             }
             case Messages.GET_RECOVERY_LOCK ->
-                connection.send(startResult(requestId).writeBoolean(host.isRecoveryLocked()));
+                connection.send(startResult(requestId).writeBoolean(host.hasOwnRecoveryLock()));
             case Messages.SET_RECOVERY_LOCK -> {
                 try {
                     host.setRecoveryLock(body.readBoolean());

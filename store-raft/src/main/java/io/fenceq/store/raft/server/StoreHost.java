@@ -77,6 +77,11 @@ public interface StoreHost {
     /** Returns whether a recovery has started and has not yet raised the epochs, so that brokers must wait. */
     boolean isRecoveryLocked();
 
+    /** Like {@link #isRecoveryLocked}, without the locks of other replicas. */
+    default boolean hasOwnRecoveryLock() {
+        return isRecoveryLocked();
+    }
+
     /** Returns whether the recovery lock refuses the reads, writes and stream requests of {@code connection}. */
     default boolean isLockedFor(Connection connection) {
         return isRecoveryLocked() && !connection.getPeer().nodeName().equals(Messages.RECOVERY_CLIENT_NAME);

@@ -1,6 +1,8 @@
 package io.fenceq.store.raft.state;
 
+import com.google.common.collect.Maps;
 import io.fenceq.store.LogKeys;
+import io.fenceq.store.Mutations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -93,6 +95,12 @@ final class ExpirySweeper {
     /** Returns the shard time in the database. */
     long getStoredTimeMillis(int shardIndex) {
         return storedTimesByShard.getOrDefault(shardIndex, 0L);
+    }
+
+    /** Returns the slots in which every row has expired, because they are dropped. */
+    List<Integer> listDroppedSlots() {
+        return List.copyOf(Maps.filterValues(storedTimesByShard, timeMillis -> timeMillis == Mutations.NEVER_EXPIRES)
+                .keySet());
     }
 
     long getDeletedCount() {

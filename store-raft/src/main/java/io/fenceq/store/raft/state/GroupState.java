@@ -99,7 +99,7 @@ final class GroupState implements AutoCloseable {
                 reads,
                 sweeper::onMetadataWritten);
         metadata.leasesByShard().forEach((shard, lease) -> heads.set(shard, new ShardHead(lease, 0)));
-        compactor = new TombstoneCompactor(database, resources.getMemtableBytes() / 8);
+        compactor = new TombstoneCompactor(database, resources.getMemtableBytes() / 8, sweeper::listDroppedSlots);
         exports = new SnapshotExports(tasks);
         startArchiveMaintenance(resources);
         tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::runStep);

@@ -2,18 +2,24 @@ package io.fenceq.store.raft.state;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 
 /**
- * Compacts tombstones away where they cost something: in a range that slowed a scan, and in a column family that is
+ * Compacts tombstones away where they cost something: in a range that slowed a scan, in a dropped slot, and in a column family that is
  * mostly deleted rows. RocksDB's own compactions start only when data is written, so they leave a drained backlog on disk.
  */
 final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoCloseable {
@@ -21,6 +27,8 @@ final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoClose
 
     private static final int MAX_QUEUED_RANGES = 16;
     private static final int RECLAIMED_PER_REWRITTEN_BYTE = 3;
+    /** Shards often move away to free the disk. Like an archive file, the blobs are then rewritten once a fifth of them has left. */
+    private static final int REWRITTEN_PER_DROPPED_BYTE = 4;
     /** Limits these compactions to a third of the time. */
     private static final int DELAY_PER_COMPACTION_TIME = 2;
 
@@ -30,7 +38,13 @@ final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoClose
     private final CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false);
     private final LongAdder compactionCount = new LongAdder();
 
-    TombstoneCompactor(RowDatabase database, long minReclaimedBytes) {
+    private final Supplier<List<Integer>> droppedSlotSource;
+    private final BitSet compactedSlots = new BitSet();
+    private boolean hasBlobsOfDroppedSlots;
+
+    /** {@code droppedSlotSource} returns the slots whose rows the {@link ExpirySweeper} deletes. */
+    TombstoneCompactor(RowDatabase database, long minReclaimedBytes, Supplier<List<Integer>> droppedSlotSource) {
+        this.droppedSlotSource = droppedSlotSource;
         this.database = database;
         this.minReclaimedBytes = minReclaimedBytes;
     }
@@ -53,13 +67,58 @@ final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoClose
         for (RowFamily family : RowFamily.values()) {
             if (isMostlyDeleted(family)) compactRange(family, null, null);
         }
-        if (hasMostlyDeletedBlobs()) rewriteBlobs();
+        if (compactDroppedSlots() && hasMostlyDeletedBlobs()) rewriteBlobs();
         return CHECK_INTERVAL.plusNanos(DELAY_PER_COMPACTION_TIME * (System.nanoTime() - startNanos));
     }
 
     /** Makes a running compaction fail soon. */
     void cancelCompactions() {
         options.setCanceled(true);
+    }
+
+    /** Compacts the dropped slots that have no row left. Returns false if that has used up this step, so more garbage may follow. */
+    private boolean compactDroppedSlots() throws RocksDBException {
+        long deadlineNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
+        for (int slot : droppedSlotSource.get()) {
+            if (compactedSlots.get(slot)) continue;
+            if (System.nanoTime() - deadlineNanos > 0) return false;
+            var range = new KeyRange(RowFormat.encodeKey(slot), RowFormat.encodeUpperBound(slot));
+            if (hasRows(range)) continue;
+            for (RowFamily family : RowFamily.values()) {
+                if (!hasTableFiles(family, range)) continue;
+                compactRange(family, range.fromKey(), range.toKey());
+                hasBlobsOfDroppedSlots |= family == RowFamily.SCANNED;
+            }
+            compactedSlots.set(slot);
+        }
+        return true;
+    }
+
+    private boolean hasRows(KeyRange range) throws RocksDBException {
+        for (RowFamily family : RowFamily.values()) {
+            try (RangeIterator rows = new RangeIterator(
+                    database,
+                    family,
+                    range.fromKey(),
+                    range.toKey(),
+                    RangeIterator.NO_SKIP_LIMIT,
+                    /* fillsCache= */ false)) {
+                if (rows.hasRow()) return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasTableFiles(RowFamily family, KeyRange range) {
+        try (var fromKey = new Slice(range.fromKey());
+                var toKey = new Slice(range.toKey())) {
+            return database.getRocksDb()
+                            .getApproximateSizes(
+                                    database.getHandle(family),
+                                    List.of(new Range(fromKey, toKey)),
+                                    SizeApproximationFlag.INCLUDE_FILES)[0]
+                    > 0;
+        }
     }
 
     private boolean hasManyTombstones(KeyRange range) throws RocksDBException {
@@ -97,7 +156,10 @@ final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoClose
         long liveBytes = database.getRocksDb().getLongProperty(handle, "rocksdb.live-sst-files-size")
                 + database.measureBlobFileBytes(RowFamily.SCANNED)
                 - garbageBytes;
-        return garbageBytes > Math.max(minReclaimedBytes, RECLAIMED_PER_REWRITTEN_BYTE * liveBytes);
+        long limitBytes = hasBlobsOfDroppedSlots
+                ? liveBytes / REWRITTEN_PER_DROPPED_BYTE
+                : RECLAIMED_PER_REWRITTEN_BYTE * liveBytes;
+        return garbageBytes > Math.max(minReclaimedBytes, limitBytes);
     }
 
     /** Relocation is otherwise off, because it would rewrite a waiting backlog's payloads at every compaction. */
@@ -107,6 +169,7 @@ final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoClose
         compactRange(RowFamily.SCANNED, null, null);
         options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kIfHaveCompactionFilter);
         setBlobRelocation(false);
+        hasBlobsOfDroppedSlots = false;
     }
 
     private void setBlobRelocation(boolean isEnabled) throws RocksDBException {

@@ -46,7 +46,7 @@ final class DroppedSlotTest {
             }
             replica.applyEntry(entry);
             replica.flushState();
-            long segmentBytes = measureSegmentBytes(directory);
+            long segmentBytes = measureFileBytes(directory, ".segment");
 
             replica.applyEntry(List.of(
                     Seals.createSeal(DROPPED_SLOT, 1, new ShardLocation(1, 9)), Seals.createDrop(DROPPED_SLOT, 2)));
@@ -57,7 +57,7 @@ final class DroppedSlotTest {
                     () -> {
                         replica.applyEntry(List.of());
                         replica.flushState();
-                        return measureSegmentBytes(directory);
+                        return measureFileBytes(directory, ".segment");
                     },
                     byteCount -> byteCount < segmentBytes / 4);
             replica.restart();
@@ -65,6 +65,41 @@ final class DroppedSlotTest {
             assertFalse(((ReadResult.Values) replica.getMachine().read(createGet(KEPT_SLOT)))
                     .values()
                     .contains(null));
+        }
+    }
+
+    /** A third of the rows is too little for the compactions that follow a drained backlog. */
+    @Test
+    void freesTheLargeValuesOfADroppedSlotFromSharedBlobFiles(@TempDir Path directory) throws Exception {
+        try (var replica = new TestReplica(directory, 8 * TestReplica.SMALL_BUDGET_BYTES)) {
+            var random = new Random(1);
+            int slotCount = 3;
+            for (int row = 0; row < ROW_COUNT; row++) {
+                List<WriteOperation> entry = new ArrayList<>();
+                for (int slot = 0; slot < slotCount; slot++) {
+                    byte[] value = new byte[2_000];
+                    random.nextBytes(value);
+                    var rows = new Mutations.Builder();
+                    rows.put(createKey(1, row), value, Mutations.NEVER_EXPIRES);
+                    entry.add(new WriteOperation.AcquireLease(slot, 7, 0, "broker", 1));
+                    entry.add(new WriteOperation.Commit(slot, 7, 1, row + 1, 0, rows.build()));
+                }
+                replica.applyEntry(entry);
+            }
+            replica.flushState();
+            long blobBytes = measureFileBytes(directory, ".blob");
+
+            replica.applyEntry(List.of(Seals.createDrop(DROPPED_SLOT, 1)));
+            replica.flushState();
+
+            retryUntil(() -> measureFileBytes(directory, ".blob"), byteCount -> byteCount < blobBytes * 3 / 4);
+            var get = new ReadOperation.Get(KEPT_SLOT, Long.MAX_VALUE, 0, List.of(createKey(1, 0)));
+            assertEquals(
+                    2_000,
+                    ((ReadResult.Values) replica.getMachine().read(get))
+                            .values()
+                            .get(0)
+                            .length);
         }
     }
 
@@ -83,9 +118,9 @@ final class DroppedSlotTest {
                 .array();
     }
 
-    private static long measureSegmentBytes(Path directory) {
+    private static long measureFileBytes(Path directory, String suffix) {
         return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(directory.toFile()))
-                .filter(file -> file.getName().endsWith(".segment"))
+                .filter(file -> file.getName().endsWith(suffix))
                 .mapToLong(File::length)
                 .sum();
     }

@@ -32,6 +32,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -60,6 +61,7 @@ public final class ConsensusHost<R> implements AutoCloseable {
     private final AtomicBoolean hasFailed = new AtomicBoolean();
     private volatile @Nullable EventLoop clientEventLoop;
     private volatile Supplier<String> slowNodeSource = () -> "";
+    private volatile BooleanSupplier recoveryLockSource = () -> false;
 
     /**
      * Opens and verifies the logs, and starts to look for the other replicas.
@@ -111,7 +113,8 @@ public final class ConsensusHost<R> implements AutoCloseable {
                         stateMachines.get(group),
                         catchUpLog,
                         () -> context.eventLoop().equals(clientEventLoop) && leadsAnyGroup(),
-                        () -> slowNodeSource.get()));
+                        () -> slowNodeSource.get(),
+                        () -> recoveryLockSource.getAsBoolean()));
             }
             // Only now, because each group has saved what the old sentinel file showed.
             identity.renewSentinel();
@@ -176,6 +179,19 @@ public final class ConsensusHost<R> implements AutoCloseable {
     /** {@code source} returns, on any thread, the name of the replica that should not lead, or an empty string. */
     public void setSlowNodeSource(Supplier<String> source) {
         slowNodeSource = source;
+    }
+
+    /** {@code source} returns, on any thread, whether `store recover` has locked this node. */
+    public void setRecoveryLockSource(BooleanSupplier source) {
+        recoveryLockSource = source;
+    }
+
+    /** Returns whether another member reports a recovery lock. May be called on any thread. */
+    public boolean hasLockedPeer() {
+        for (RaftGroup<R> group : groups) {
+            if (group.hasLockedPeer()) return true;
+        }
+        return false;
     }
 
     /** Returns the groups that this node leads whenever it is healthy and no earlier leader zone is. */

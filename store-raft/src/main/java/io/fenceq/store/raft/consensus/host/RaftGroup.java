@@ -96,9 +96,11 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     private final CatchUpLog catchUpLog;
     private final BooleanSupplier isLoopServingLeader;
     private final Supplier<String> slowNodeSource;
+    private final BooleanSupplier isRecoveryLocked;
     private volatile CatchUpStatus catchUpStatus = CatchUpStatus.BEHIND;
     private volatile @Nullable Running running;
     private volatile boolean isHalted;
+    private volatile boolean hasLockedPeer;
     private volatile boolean isPreferredInZone;
 
     private volatile boolean hasSeenAllMembersIntact;
@@ -112,8 +114,10 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
             ReplicatedStateMachine<R> stateMachine,
             CatchUpLog catchUpLog,
             BooleanSupplier isLoopServingLeader,
-            Supplier<String> slowNodeSource)
+            Supplier<String> slowNodeSource,
+            BooleanSupplier isRecoveryLocked)
             throws IOException {
+        this.isRecoveryLocked = isRecoveryLocked;
         this.isLoopServingLeader = isLoopServingLeader;
         this.slowNodeSource = slowNodeSource;
         this.catchUpLog = catchUpLog;
@@ -201,7 +205,17 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         advanceRecovery();
     }
 
+    /** May be called on any thread. */
+    boolean hasLockedPeer() {
+        return hasLockedPeer;
+    }
+
     private void advanceRecovery() {
+        // This precedes the comparison after which the replica exchanges votes with a peer.
+        hasLockedPeer = poller.getStatuses().entrySet().stream()
+                .anyMatch(peer -> peer.getValue().getIsRecoveryLocked()
+                        && peer.getValue().getMembersList().contains(peer.getKey())
+                        && (!recovery.isIntact() || recovery.getMembers().contains(peer.getKey())));
         runRecoveryStep(recovery::evaluateStatuses);
     }
 
@@ -237,6 +251,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         Running current = running;
         GroupStatus.Builder status = recovery.createOwnStatus()
                 .setIsLeader(isLeader())
+                .setIsRecoveryLocked(isRecoveryLocked.getAsBoolean())
                 .setLeaderPriority(getLeaderPriority())
                 .setIsNodeCaughtUp(catchUpLog.isNodeCaughtUp())
                 .setIsDiskSlow(context.tuning().disk().getAllowance().getMillis() > 0);

@@ -31,6 +31,10 @@ The owner refuses a call that is older than the shard time since its reopening. 
 The price: 0.4.1 accepted a pending first call that was made between the restore and the reopening, by the two wall clocks. Now the replay must wait until the brokers are ready.
 A crash also loses up to 10 s of an idle shard's time, so just after a restore it can refuse a call that is a few seconds old.
 
+No owner can avoid those refusals without a wall clock. Take two executions in which a call without an ID arrives with an age of 5 s, at an owner whose shard has served for 2 s since the loss.
+In one, an outage of 5 s followed those 2 s, and the call began just before it. In the other there was no outage, and the call began before the loss. Only clocks of different processes tell them apart,
+and a clock that steps forward would let the second call overtake the replay. The refusal loses nothing and names its remedy, so it stays, as the expected failure `CallOrderTest.knownIssueAcceptsCallWithoutHistoryIdThatAnOutageHasDelayed`.
+
 ## Several replica sets
 
 `store recover` knows one set, so shards can have different IDs. These options were compared by reasoning, not measured.

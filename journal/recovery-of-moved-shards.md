@@ -31,6 +31,13 @@ A partial copy is dropped too. It has never served, and its index rows name task
 
 Likewise, if set 0 returns to a time before a set's removal and that set's disks are gone, the moved rows are in neither place. No command can bring them back.
 
+## Outcomes that a split group has lost
+
+An ancestor [cancels](splits.md) a revived task whose key has moved on, although a caller may have seen it completed. Take two executions: in the lost commits, a worker completes the task in one, and an operator cancels it in the other.
+The later partition gets the same rows in both, so the same rows survive, and either final state is wrong in one of them. Running the task again would follow its successors.
+Copying each outcome to the later partition before the key moves would help only until that partition's set loses it too, and would put the results of all keys on the path of a split.
+So the state is `cancelled`, which claims no effect and no result, and its reason says that the outcome was lost.
+
 ## One recovery at a time
 
 | Option | Why not |

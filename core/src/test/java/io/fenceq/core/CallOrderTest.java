@@ -1,6 +1,7 @@
 package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
@@ -13,6 +14,7 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -44,6 +46,19 @@ class CallOrderTest {
         broker.call(formatEnqueue("later", "age_millis: 1000 repeat: true"));
 
         assertEquals(List.of("kept", "later"), broker.drainTasks());
+    }
+
+    /** The call's first try was 2 s after the reopening, but no shard time passes in the outage. */
+    @Test
+    void knownIssueAcceptsCallWithoutHistoryIdThatAnOutageHasDelayed() {
+        broker.pauseMillis(5_000);
+        broker.restart();
+
+        Response response = broker.await(broker.submit(formatEnqueue("later", "age_millis: 5000 repeat: true")));
+
+        KnownIssue.expectFailure(
+                "refused by its age",
+                () -> assertNotEquals(Problems.PRECEDES_DATA_LOSS, response.getProblem(), "refused by its age"));
     }
 
     @Test

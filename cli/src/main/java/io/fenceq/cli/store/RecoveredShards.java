@@ -162,11 +162,9 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
             lease.renewLease();
             restoreInAllSets(historyId);
             lease.renewLease();
-        } catch (LayoutRepair.DivergedShardsException e) {
+        } catch (LayoutRepair.UndecidedShardsException e) {
             throw new PermanentException(
-                    "some shards have several slots, each with confirmed writes that the others lack:\n"
-                            + SlotNames.formatNamesBySet(e.getLocations(), store.getLayout())
-                            + "\nAll rows have been kept. To finish, add --discard-slots with all but one slot of each shard");
+                    e.getMessage() + ":\n" + SlotNames.formatNamesBySet(e.getLocations(), store.getLayout()));
         } finally {
             renewals.shutdownNow();
         }

@@ -64,7 +64,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
             names = "--discard-slots",
             split = ",",
             paramLabel = "GROUP:SLOT",
-            description = "Delete the rows of these diverged or kept slots, which an earlier run has listed.")
+            description = "Delete the rows of these slots, which an earlier run has listed.")
     List<String> discardedSlots = List.of();
 
     @Option(names = "--store", paramLabel = "URL", description = "The PostgreSQL database, instead of --address.")

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,14 +40,14 @@ public final class LayoutRepair {
     /** {@code keptLocations} have rows that the shards' locations do not descend from, and serve no more. */
     public record Result(StoreLayout layout, List<ShardLocation> keptLocations) {}
 
-    /** Some shards have several states with confirmed commits that the others lack. No slot has been changed. */
-    public static final class DivergedShardsException extends IOException {
+    /** Only the operator can tell with which slots some shards continue. No slot has been changed. */
+    public static final class UndecidedShardsException extends IOException {
         private static final long serialVersionUID = 1;
 
         private final transient List<ShardLocation> locations;
 
-        private DivergedShardsException(List<ShardLocation> locations) {
-            super("the slots " + locations + " have diverged");
+        private UndecidedShardsException(String message, List<ShardLocation> locations) {
+            super(message);
             this.locations = List.copyOf(locations);
         }
 
@@ -83,7 +84,7 @@ public final class LayoutRepair {
      * Requires that every set of the layout answers.
      *
      * @param recoveredSetIndex the set whose loss the operator has accepted
-     * @param discardedLocations kept or diverged slots, whose rows the operator gives up
+     * @param discardedLocations kept, diverged or unreachable slots, whose rows the operator gives up
      */
     public Result repairLayout(int recoveredSetIndex, Set<ShardLocation> discardedLocations)
             throws IOException, InterruptedException {
@@ -99,7 +100,16 @@ public final class LayoutRepair {
             throws IOException, InterruptedException {
         StoreLayout stored = lease.updateLayout(current -> current);
         SlotSurvey survey = SlotSurvey.takeSurvey(store);
-        StoreLayout named = survey.followSeals(stored);
+        StoreLayout named = survey.followSeals(stored, discardedLocations);
+        List<ShardLocation> unreachableLocations = named.locations().stream()
+                .filter(location -> !named.hasGroup(location.group()))
+                .toList();
+        if (!unreachableLocations.isEmpty()) {
+            throw new UndecidedShardsException(
+                    "shards have moved to a replica set that the remaining layout lacks. Give that set's nodes as"
+                            + " --other-sets or, if it is gone, give these slots as --discard-slots",
+                    unreachableLocations);
+        }
         List<List<SlotState>> statesByShard = survey.listStatesByShard(named);
         for (ShardLocation location : discardedLocations)
             checkDiscardable(location, survey, statesByShard, discardedLocations);
@@ -143,10 +153,6 @@ public final class LayoutRepair {
         List<ShardLocation> divergedLocations = new ArrayList<>();
         for (int shard = 0; shard < named.getShardCount(); shard++) {
             ShardLocation location = named.getLocation(shard);
-            if (!named.hasGroup(location.group())) {
-                throw new IOException("a shard has moved to replica set " + named.getSetIndex(location.group())
-                        + ", which the remaining layout lacks; give that set's nodes as --other-sets");
-            }
             // Another empty state would hide that the shard has lost all rows.
             List<SlotState> candidates = statesByShard.get(shard).stream()
                     .filter(state -> !isForeign(state.location())
@@ -159,7 +165,12 @@ public final class LayoutRepair {
             if (survivors.size() == 1) survivorsByShard.put(shard, survivors.get(0));
             else survivors.forEach(state -> divergedLocations.add(state.location()));
         }
-        if (!divergedLocations.isEmpty()) throw new DivergedShardsException(divergedLocations);
+        if (!divergedLocations.isEmpty()) {
+            throw new UndecidedShardsException(
+                    "some shards have several slots, each with confirmed writes that the others lack. All rows have been"
+                            + " kept. To finish, give all but one slot of each shard as --discard-slots",
+                    divergedLocations);
+        }
         return survivorsByShard;
     }
 
@@ -177,6 +188,7 @@ public final class LayoutRepair {
             List<List<SlotState>> statesByShard,
             Set<ShardLocation> discardedLocations)
             throws IOException {
+        if (!store.getLayout().hasGroup(location.group())) return;
         LeaseRecord slotLease = survey.leasesByLocation().get(location);
         if (slotLease != null && (Seals.isDropped(slotLease) || isForeign(location))) return;
         SlotState state = survey.statesByLocation().get(location);
@@ -206,8 +218,9 @@ public final class LayoutRepair {
         }
         // A source that has lost commits stays in its set, whose recovery marks it even if this run stops after the
         // seal.
+        ShardLocation latest = Objects.requireNonNullElse(Seals.findTarget(survivor.lease()), source);
         ShardLocation target =
-                selectTarget(source.isAfter(named) ? source : named, isOwned ? source.group() : named.group());
+                selectTarget(latest.isAfter(named) ? latest : named, isOwned ? source.group() : named.group());
         var move = new ShardMove(source, target);
         // The stream refuses a source whose slot number the layout has in another group.
         store.adoptLayout(store.getLayout().withLocations(List.of(target)));

@@ -63,9 +63,11 @@ record SlotSurvey(Map<ShardLocation, LeaseRecord> leasesByLocation, Map<ShardLoc
         return leasesByLocation;
     }
 
-    /** Returns {@code layout} with the latest location of each shard that it or a seal names. */
-    StoreLayout followSeals(StoreLayout layout) {
-        return layout.withLocations(listTargets(leasesByLocation));
+    /** Returns {@code layout} with the latest location of each shard that it or a seal names. It skips those of {@code ignoredTargets} whose sets it lacks. */
+    StoreLayout followSeals(StoreLayout layout, Set<ShardLocation> ignoredTargets) {
+        return layout.withLocations(listTargets(leasesByLocation).stream()
+                .filter(target -> layout.hasGroup(target.group()) || !ignoredTargets.contains(target))
+                .toList());
     }
 
     /** Returns the states of each shard. An initial slot that was never written has an empty one, if {@code layout} names it. */

@@ -146,7 +146,7 @@ final class LayoutRepairSimulationTest {
             try {
                 store.recoverSet(set, discardedLocations, () -> {});
                 return;
-            } catch (LayoutRepair.DivergedShardsException e) {
+            } catch (LayoutRepair.UndecidedShardsException e) {
                 Set<Integer> decidedShards = new HashSet<>();
                 for (ShardLocation location : e.getLocations()) {
                     int shard = location.slot() % SHARD_COUNT;

@@ -113,13 +113,28 @@ final class LayoutRepairTest {
         var served = new ShardLocation(1, 1);
         Set<Integer> abandonedTasks = store.listTasks(abandoned);
 
-        var error = assertThrows(LayoutRepair.DivergedShardsException.class, () -> recoverSet(2));
+        var error = assertThrows(LayoutRepair.UndecidedShardsException.class, () -> recoverSet(2));
 
         assertEquals(Set.of(served, abandoned), Set.copyOf(error.getLocations()));
         for (Set<ShardLocation> invalid : List.of(Set.of(store.locateShard(0)), Set.of(served, abandoned)))
             assertThrows(IOException.class, () -> store.recoverSet(2, invalid, () -> {}));
         store.recoverSet(2, Set.of(served), () -> {});
         assertEquals(abandonedTasks, store.listTasks(store.locateShard(1)));
+    }
+
+    @Test
+    void continuesFromASealedSourceOnlyOnceTheOperatorHasGivenUpItsTargetsSet() throws Exception {
+        ShardLocation source = store.locateShard(1);
+        var target = new ShardLocation(7, 1 + SHARD_COUNT);
+        store.addTask(source);
+        List<Set<Integer>> expectedTasks = listTasksByShard();
+        store.appendEntry(1, List.of(Seals.createSeal(1, store.getLease(source).epoch(), target)));
+
+        var error = assertThrows(LayoutRepair.UndecidedShardsException.class, () -> recoverSet(1));
+        assertEquals(List.of(target), error.getLocations());
+        store.recoverSet(1, Set.of(target), () -> {});
+
+        assertEquals(expectedTasks, listTasksByShard());
     }
 
     /** Shard 1 moves to set 0 and gets a task. Both sets lose that, and the shard gets another. Set 0 then returns to the first. */

@@ -12,6 +12,8 @@ managed:
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.ServerFrame.cluster_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.ServerFrame.history_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.CallOrder.history_id }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.CallOrder.known_history_ids }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.Problem.history_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.BrokerIdentity.incarnation }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.GetTaskRequest.content_digest }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.EnqueueTaskRequest.call_id }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
@@ -67,7 +68,7 @@ class KeyFilterTest {
         broker.createQueue("refunds", "");
         runTasks("refunds", 20);
         runTasks("charges", 2_000);
-        broker.advanceMillis(180_000);
+        broker.advanceMillis(180_000 + Context.TASK_KEY_GRACE_MILLIS);
         broker.restart();
 
         broker.takeReads();
@@ -89,7 +90,7 @@ class KeyFilterTest {
         assertEquals(PROBE_COUNT, countReadsOfNewTasks("charges"));
         assertTrue(enqueueTask("charges", "task-0", "account-0").getDuplicate());
 
-        broker.advanceMillis(800_000);
+        broker.advanceMillis(800_000 + Context.TASK_KEY_GRACE_MILLIS);
         runTasks("charges", 100);
         assertFiltersLoaded("charges");
     }

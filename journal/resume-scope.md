@@ -39,3 +39,6 @@ It has no missing queues, restores or limits. Each SDK's unit tests cover those.
 ## Cost
 
 A resume that meets an unknown group causes up to one lookup per queue. An enqueue without a failure does no further work.
+
+The first version of Python and Go checked all failed tasks of the key for each call. In Python, rejecting 12,000 calls then blocked the event loop for 7.8 s, against 3.0 s before.
+They now look groups up only when the first conflict needs them, which takes 0.4 s (one run each).

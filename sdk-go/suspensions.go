@@ -61,12 +61,7 @@ func (s *suspensions) mayBeSuspended(key string) bool {
 // checkCall records and returns a rejection if call would overtake an uncommitted task.
 func (s *suspensions) checkCall(call *enqueueCall) *Error {
 	key, queue := call.orderingKey, call.tasks[0].queue
-	var refusedQueues map[string]bool
-	lookUpGroups := func() {
-		refusedQueues = s.lookUpGroups(s.listQueues(call), call.deadline)
-		s.decideResumes(key, refusedQueues)
-	}
-	lookUpGroups()
+	var refusedQueues map[string]bool // It is nil before the first lookup of groups.
 	for confirmedTasks := map[taskIdentity]bool{}; call.rejection == nil; {
 		if s.areAllKeysSuspended {
 			return createRejection(key, "too many enqueues have failed; resume all ordering keys")
@@ -77,8 +72,10 @@ func (s *suspensions) checkCall(call *enqueueCall) *Error {
 		}
 		// A late try or another client may have committed the failed task. A duplicate overtakes nothing.
 		switch mayLookUp, lookupTime := failed.isRepeatable() && !task.callTime.Before(failed.checkedTime), time.Now(); {
-		case len(failed.resumes) > 0 && lookupTime.Before(call.deadline):
-			lookUpGroups()
+		case len(failed.resumes) > 0 && (refusedQueues == nil || lookupTime.Before(call.deadline)),
+			refusedQueues == nil && s.compareQueues(queue, failed.queue) == unknownGroup:
+			refusedQueues = s.lookUpGroups(s.listQueues(call), call.deadline)
+			s.decideResumes(key, refusedQueues)
 		case mayLookUp && s.isCommitted(key, failed.identity, failed.contentDigest, call.deadline):
 			s.recordSuccess(key, failed.identity)
 		case mayLookUp && s.isCommitted(key, task.taskIdentity, task.contentDigest, call.deadline):
@@ -222,19 +219,11 @@ func (s *suspensions) storeTasks(key string, failedTasks []*failedTask) {
 
 func (s *suspensions) listQueues(call *enqueueCall) map[string]bool {
 	queues := map[string]bool{call.tasks[0].queue: true}
-	addQueues := func(f *failure) {
-		queues[f.queue] = true
-		for _, r := range f.resumes {
-			if r.queue != nil {
-				queues[*r.queue] = true
-			}
-		}
-	}
 	for _, failed := range s.failedTasksByKey[call.orderingKey] {
-		addQueues(&failed.failure)
-	}
-	if call.rejection != nil {
-		addQueues(call.rejection)
+		queues[failed.queue] = true
+		for _, r := range failed.resumes {
+			queues[*r.queue] = true // A resume of all queues is never pending.
+		}
 	}
 	return queues
 }

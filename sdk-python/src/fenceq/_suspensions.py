@@ -87,7 +87,8 @@ class Suspensions:
     async def check_call(self, key: str, call: OrderedCall) -> FenceqError | None:
         """Records and returns a rejection if `call` would overtake an uncommitted task."""
         unconfirmed = {task.task_key: task for task in call.tasks}
-        refused_queues = await self._look_up_groups(key, call)
+        refused_queues: Collection[str] = ()
+        has_looked_up_groups = False
         while not call.rejection:
             if self._are_all_keys_suspended:
                 return self._reject(key, call, call.queue, "too many enqueues have failed; resume all ordering keys")
@@ -95,8 +96,9 @@ class Suspensions:
             if not conflict:
                 return None
             task, failed = conflict
-            if failed.resumes and monotonic() < call.deadline:
-                refused_queues = await self._look_up_groups(key, call)
+            needs_groups = failed.resumes or self._lookups.share_group(call.queue, failed.queue) is None
+            if needs_groups and (not has_looked_up_groups or (failed.resumes and monotonic() < call.deadline)):
+                refused_queues, has_looked_up_groups = await self._look_up_groups(key, call), True
                 continue
             # A late try or another client may have committed the failed task. A duplicate overtakes nothing.
             may_look_up, lookup_time = failed.is_repeatable and task.call_time >= failed.checked_time, monotonic()
@@ -260,7 +262,7 @@ class Suspensions:
 
     async def _look_up_groups(self, key: str, call: OrderedCall) -> set[str]:
         """Also decides the pending resumes. Returns the queues whose lookup was refused."""
-        failures = [*self._get_failed_tasks(key).values(), *filter(None, [call.rejection])]
+        failures = self._get_failed_tasks(key).values()
         resumed_queues = {resume.queue for each in failures for resume in each.resumes if resume.queue is not None}
         queues = {call.queue, *(each.queue for each in failures), *resumed_queues}
         refused_queues = await self._lookups.look_up_groups(queues, call.deadline)

@@ -10,7 +10,6 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [A delayed Python or Go enqueue overtook the replay](delayed-http-enqueue-overtakes-replay.md)
 - [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
 - [A follower on a new disk destroyed the shipped backup](new-disk-reuses-file-names.md)
-- [After a recovery, a follower silently left out shards](follower-in-dropped-slot.md)
 - [A follower that started during a restore reported cuts that could not be restored](follower-during-restore.md)
 - [A mistyped backup name fixed a database's shard count](mistyped-backup-fixed-shard-count.md)
 - [A PostgreSQL backup of large tasks exhausted the heap](backup-of-large-tasks.md)
@@ -31,8 +30,10 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [A scheduled task of a new queue overtook the replay](new-queue-during-replay.md)
 - [A second standby was promoted as lossless after the first had served](second-standby-promoted-as-lossless.md)
 - [A serving cluster got no further cut](no-cut-in-serving-cluster.md)
+- [A standby could build a request above the store's limit](standby-request-too-large.md)
 - [A standby could not be promoted after an interrupted transfer](promotion-after-interrupted-transfer.md)
 - [A switchover left no audit record](switchover-without-audit-record.md)
+- [After a recovery, a follower silently left out shards](follower-in-dropped-slot.md)
 - [After a refusal, a backup's time followed the lost tasks](backup-time-after-refusal.md)
 - [After a restore, a correction got the idempotency key of another payload](correction-key-after-restore.md)
 - [An interrupted backup left its partial file](interrupted-backup-leaves-file.md)

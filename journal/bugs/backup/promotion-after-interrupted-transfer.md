@@ -9,6 +9,7 @@ It also needed the file of the standby's own cut, which the retention may have d
 
 **Fix.** It reads forward from the standby's checksum, and takes the last cut before the first file that it cannot apply. The standby stores the times and epochs of its own cut.
 If a restore could reach a later cut, or the directory lacks the standby's position, it refuses and prints the `--until` that overrides that.
+A restore had the same problem with the last cut before a damaged file, so its error now names the `--until` too.
 
 **Cost.** The format row of a standby's shard 0 has two more numbers per shard.
 

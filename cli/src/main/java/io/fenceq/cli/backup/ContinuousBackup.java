@@ -106,8 +106,8 @@ final class ContinuousBackup extends Backup {
         var unfinishedShards = new BitSet();
         boolean isContinued = false;
         for (long number = firstNumber; number <= chain.getLastNumber(); number++) {
-            SegmentHeader header = readSegment(chain, number, firstNumber, ROW_CHECK, unfinishedShards)
-                    .header();
+            SegmentHeader header = chain.readHeader(number, firstNumber);
+            readRows(chain.readSegment(number), ROW_CHECK, unfinishedShards);
             SegmentHeader.Cut cut = header.cut();
             if (header.baseNumber() < firstNumber || !unfinishedShards.isEmpty()) {
                 isContinued = false;
@@ -178,7 +178,7 @@ final class ContinuousBackup extends Backup {
             } else if (cut.end().equals(until)) {
                 return header;
             } else if (damage != null) {
-                break;
+                throw addEarlierCut(damage, cut);
             } else if (until != null && !hasLaterCut) {
                 throw createBeyondBackupError(until, cut.end());
             } else {
@@ -197,25 +197,34 @@ final class ContinuousBackup extends Backup {
         Selection last = getSelection();
         long firstNumber = last.header().baseNumber();
         var unfinishedShards = new BitSet();
+        SegmentHeader.Cut intactCut = null;
         for (long number = firstNumber; ; number++) {
-            Segment segment = readSegment(last.chain(), number, firstNumber, visitor, unfinishedShards);
+            Segment segment;
+            try {
+                last.chain().readHeader(number, firstNumber);
+                segment = last.chain().readSegment(number);
+            } catch (IOException e) {
+                throw intactCut == null ? e : addEarlierCut(e, intactCut);
+            }
+            readRows(segment, visitor, unfinishedShards);
+            if (segment.header().cut() != null) intactCut = segment.header().cut();
             if (number < last.header().number()) continue;
             if (!unfinishedShards.isEmpty()) throw createUnfinishedError(last);
             return segment.state();
         }
     }
 
-    private static Segment readSegment(
-            SegmentChain chain, long number, long firstNumber, BackupReader.Visitor visitor, BitSet unfinishedShards)
+    private static IOException addEarlierCut(IOException damage, SegmentHeader.Cut cut) {
+        return new IOException(damage.getMessage() + ". The cut before that file needs --until " + cut.end(), damage);
+    }
+
+    private static void readRows(Segment segment, BackupReader.Visitor visitor, BitSet unfinishedShards)
             throws IOException, InterruptedException {
-        chain.readHeader(number, firstNumber);
-        Segment segment = chain.readSegment(number);
         segment.readRows(visitor);
         for (Segment.ShardMutations record : segment.records()) {
             FormatRecord format = SourceFormats.findLastRow(record.mutations());
             if (format != null) unfinishedShards.set(record.shard(), RestoredRows.isUnfinished(format));
         }
-        return segment;
     }
 
     /** Only a follower of 0.5.0 has written such cuts. */

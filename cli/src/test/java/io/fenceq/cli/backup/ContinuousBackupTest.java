@@ -243,6 +243,17 @@ final class ContinuousBackupTest {
         assertEquals(statesByCutEnd.lastEntry().getValue(), restoreState(null));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void namesTheUntilOfTheCutBeforeATruncatedFile(int number) throws Exception {
+        writeCuts(startFollower(), 5);
+        Instant cutEnd = List.copyOf(statesByCutEnd.keySet()).get(number - 2);
+        Files.write(getSegment(number), new byte[10]);
+
+        assertFails("needs --until " + cutEnd, () -> restoreState(null));
+        assertEquals(statesByCutEnd.get(cutEnd), restoreState(cutEnd));
+    }
+
     @Test
     void refusesTheFileOfAnotherBackupAndTheDirectoryOfAnotherStore(@TempDir Path otherDirectory) throws Exception {
         writeCuts(startFollower(), 3);

@@ -18,6 +18,7 @@ import io.fenceq.store.LeaseRules;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Seals;
 import io.fenceq.store.Store;
+import io.fenceq.store.StoreExporter;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.memory.InMemoryCluster;
@@ -66,6 +67,7 @@ final class StandbyTest {
     private Instant now = Instant.parse("2020-01-01T00:00:00Z");
     private BackupFollower.Limits limits = new BackupFollower.Limits(Duration.ofDays(1), 8_000, 5_000);
     private int crashPercentage;
+    private int maxRequestBytes;
     private long targetMutationCount;
     private BlockingWriter writer;
 
@@ -339,6 +341,24 @@ final class StandbyTest {
         assertEquals(lease, targetShards.get(1).getLease());
     }
 
+    /** A commit can nearly fill a request. */
+    @Test
+    void sendsALargeCommitWithoutTheRowsBeforeIt() throws Exception {
+        limits = BackupFollower.Limits.createDefaults(Duration.ofDays(1));
+        writeCuts(1);
+        StandbyFollower standby = startStandby();
+        for (int shard = 0; shard < 2; shard++) {
+            var rows = new Mutations.Builder();
+            for (byte key = 0; key < 3; key++)
+                rows.put(new byte[] {0x60, key}, new byte[StoreExporter.CHUNK_BYTES / 4], Mutations.NEVER_EXPIRES);
+            ContinuousBackupTest.commitRows(source, shard, rows.build());
+        }
+        writeCuts(1);
+
+        for (int count = 0; count < 2; count++) assertTrue(standby.applyNextCut());
+        assertTrue(maxRequestBytes < StoreExporter.CHUNK_BYTES, "maxRequestBytes=" + maxRequestBytes);
+    }
+
     @Test
     void followsASourceThroughARestoreIntoIt() throws Exception {
         writeCuts(1);
@@ -497,6 +517,13 @@ final class StandbyTest {
                     .filter(operation -> !isCrash || random.nextBoolean())
                     .toList();
             applied.forEach(this::recordWrite);
+            maxRequestBytes = Math.max(
+                    maxRequestBytes,
+                    request.stream()
+                            .mapToInt(operation -> operation instanceof WriteOperation.Commit commit
+                                    ? commit.mutations().getByteCount()
+                                    : 0)
+                            .sum());
             store.write(
                     (int) arguments[0],
                     applied,

@@ -192,12 +192,14 @@ public final class LayoutRepair {
         LeaseRecord slotLease = survey.leasesByLocation().get(location);
         if (slotLease != null && (Seals.isDropped(slotLease) || isForeign(location))) return;
         SlotState state = survey.statesByLocation().get(location);
-        if (state == null
-                || statesByShard.get(store.getLayout().getShardOfSlot(location.slot())).stream()
-                        .allMatch(other -> isForeign(other.location())
-                                || discardedLocations.contains(other.location())
-                                || state.history().includes(other.history())))
-            throw new IOException(location + " has not diverged from a slot that stays, so it cannot be discarded");
+        List<SlotState> others = statesByShard.get(store.getLayout().getShardOfSlot(location.slot())).stream()
+                .filter(other ->
+                        !isForeign(other.location()) && !other.history().isEmpty())
+                .toList();
+        if (state == null || others.stream().allMatch(other -> state.history().includes(other.history())))
+            throw new IOException(location + " has not diverged from another slot, so it cannot be discarded");
+        if (others.stream().map(SlotState::location).allMatch(discardedLocations::contains))
+            throw new IOException("no slot would remain of the shard of " + location);
     }
 
     /** Returns the shard's location. A move of a source that was in use is added to {@code moves}. */

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Rounds of moves, after which sets return to any of their copies, including those of abandoned histories. Recoveries and changes of
- * the sets overlap, stall and are killed at any request, while a broker serves. Run more seeds with {@code -DseedCount=N}.
+ * the sets overlap, stall and are killed at any request, while a broker serves. Run more seeds with {@code -DfirstSeed=N -DseedCount=N}.
  */
 final class LayoutRepairSimulationTest {
     private static final int ROUND_COUNT = 4;
@@ -43,7 +43,8 @@ final class LayoutRepairSimulationTest {
     private Random random = new Random(0);
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("seedCount", 300));
+        long firstSeed = Long.getLong("firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 300));
     }
 
     @ParameterizedTest

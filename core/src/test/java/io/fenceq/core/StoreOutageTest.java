@@ -3,6 +3,7 @@ package io.fenceq.core;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -11,11 +12,16 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.ReadOperation;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store answers no read, or no write. */
 class StoreOutageTest {
@@ -57,11 +63,13 @@ class StoreOutageTest {
         assertEquals(List.of("3", "4", "5", "6", "7", "8"), broker.drainTasks());
     }
 
-    @Test
-    void sendsNoReadOfARequestThatHasTimedOut() throws TextFormat.ParseException {
-        // The load of a filter would continue after the outage.
-        broker = SingleBroker.createWithoutFilters();
-        createQueue();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsNoReadOfARequestThatHasTimedOut(boolean usesFilters) throws TextFormat.ParseException {
+        if (!usesFilters) {
+            broker = SingleBroker.createWithoutFilters();
+            createQueue();
+        }
         broker.enqueueTasks("payouts", "a", "first");
         broker.setReadsFailing(true);
         for (int index = 0; index < 20; index++)
@@ -70,7 +78,10 @@ class StoreOutageTest {
 
         broker.setReadsFailing(false);
         broker.advanceMillis(1_000);
-        assertEquals(List.of(), broker.takeReads());
+        List<ReadOperation> reads = broker.takeReads();
+        assertEquals(
+                List.of(),
+                usesFilters ? reads.stream().filter(this::requestsAbsentRow).toList() : reads);
         broker.enqueueTasks("payouts", "a", "0");
         assertEquals(List.of("first", "0"), broker.drainTasks());
     }
@@ -113,6 +124,17 @@ class StoreOutageTest {
                         .findFirst()
                         .orElseThrow()
                         .getTasksCount());
+    }
+
+    /** An enqueue looks up the absent row of its task key. The load of a filter only scans, and reads stored rows. */
+    private boolean requestsAbsentRow(ReadOperation read) {
+        Set<ByteString> storedKeys = new HashSet<>();
+        var unused = broker.convertSnapshot((key, value) -> {
+            storedKeys.add(ByteString.copyFrom(key));
+            return value;
+        });
+        return read instanceof ReadOperation.Get get
+                && !get.keys().stream().map(ByteString::copyFrom).allMatch(storedKeys::contains);
     }
 
     private WeakReference<Request> awaitTimeout(String text) throws TextFormat.ParseException {

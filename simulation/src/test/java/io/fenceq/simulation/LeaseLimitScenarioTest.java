@@ -53,12 +53,26 @@ class LeaseLimitScenarioTest {
                     handledPartitions.count(partition) >= 10 * maxLeased / partitionCount, handledPartitions::toString);
     }
 
-    @ParameterizedTest(name = "isShared={0}, partitionCount={1}, commitMillis={2}")
-    @CsvSource({"false, 1, 100", "true, 6, 100", "false, 6, 400"})
-    void servesOneTaskPerPermitInUnderTwoSlowCommits(boolean isShared, int partitionCount, long commitMillis) {
+    @Test
+    void servesOneTaskPerSharedPermitInUnderTwoSlowCommitsFromALongerBacklog() {
+        KnownIssue.expectFailure(
+                "permits are underused", () -> servesOneTaskPerPermitInUnderTwoSlowCommits(true, 6, 100, 900));
+    }
+
+    @ParameterizedTest(name = "isShared={0}, partitionCount={1}, commitMillis={2}, taskCount={3}")
+    @CsvSource({
+        "false, 1, 100, 900",
+        "false, 6, 100, 900",
+        "true, 1, 100, 900",
+        "true, 6, 100, 560",
+        "false, 1, 400, 900",
+        "false, 6, 400, 900"
+    })
+    void servesOneTaskPerPermitInUnderTwoSlowCommits(
+            boolean isShared, int partitionCount, long commitMillis, int taskCount) {
         int maxLeased = 14;
         int commitCount = 20;
-        scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), 560);
+        scenario.createQueueWithTasks(PAYOUTS, partitionCount, createLimit(isShared, maxLeased), taskCount);
         delayCommits(commitMillis);
         startWorker(PAYOUTS, 60, 10);
         scenario.scheduler.runFor(commitCount * commitMillis * MILLI);
@@ -66,7 +80,7 @@ class LeaseLimitScenarioTest {
 
         scenario.scheduler.runFor(commitCount * commitMillis * MILLI);
 
-        assertTrue(handledQueues.size() > maxLeased * commitCount / 2, handledQueues::toString);
+        assertTrue(handledQueues.size() > maxLeased * commitCount / 2, "permits are underused: " + handledQueues);
     }
 
     @ParameterizedTest
@@ -120,6 +134,11 @@ class LeaseLimitScenarioTest {
         scenario.runUntil(() -> handledQueues.count("bank.wires") >= 200);
 
         assertTrue(handledQueues.count(PAYOUTS) >= (isShared ? 3 : 9), handledQueues::toString);
+        KnownIssue.expectFailure(
+                "at most half",
+                () -> assertTrue(
+                        2 * handledQueues.count(PAYOUTS) > handledQueues.count(REFUNDS),
+                        "at most half of the unlimited queue's leases: " + handledQueues));
     }
 
     @Test

@@ -98,6 +98,12 @@ class SlowStoreGroupScenarioTest {
         assertPollsDrainFirstGroup(SECOND * 9 / 10, 10_000);
     }
 
+    @Test
+    void pollsWithoutAWaitDrainTheFirstGroupWhileTheSecondIsSlow() {
+        KnownIssue.expectFailure(
+                "leased tasks of the healthy group", () -> assertPollsDrainFirstGroup(SECOND * 9 / 10, 0));
+    }
+
     /** A poll that the slow group's share admits waits for its commit, so the result depends on when the slowness begins. */
     @Test
     void pollsWithoutAWaitMostlyDrainTheFirstGroupWhileTheSecondIsSlow() {

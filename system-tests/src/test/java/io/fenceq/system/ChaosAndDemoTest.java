@@ -34,8 +34,10 @@ class ChaosAndDemoTest extends CheckedCommands {
         runCommand(0, "chaos --seed 1 --seconds 30 --rate 300 --report DIR/chaos.json");
         JsonNode report = readReport("chaos.json");
         JsonNode faultCounts = report.get("faultCounts");
-        // Splits and shard moves alone would include no fault of a node.
-        assertTrue(faultCounts.has("SPLIT_GROUP") && faultCounts.size() >= 3, faultCounts.toString());
+        assertTrue(faultCounts.has("SPLIT_GROUP"), faultCounts.toString());
+        // Splits and shard moves are no faults of a node or worker.
+        int nodeFaultTypeCount = faultCounts.size() - (faultCounts.has("MOVE_SHARDS") ? 2 : 1);
+        assertTrue(nodeFaultTypeCount >= 2, faultCounts.toString());
         assertTrue(report.get("unreliableHandOutCount").asInt() > 0);
         assertTrue(report.get("scenarioCount").asInt() >= 7);
     }

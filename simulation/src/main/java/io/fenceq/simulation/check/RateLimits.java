@@ -2,8 +2,10 @@ package io.fenceq.simulation.check;
 
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Table;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.simulation.runtime.Scheduler;
@@ -27,6 +29,17 @@ final class RateLimits implements Invariant {
 
     private record SharedPeriod(Limit limit, long commitMillis, long startMillis) {}
 
+    private record QueueLimits(double rate, String sharedLimitName) {
+        static QueueLimits of(QueueDescriptor queue) {
+            return new QueueLimits(
+                    queue.getSettings().getMaxDispatchPerSecond(),
+                    queue.getSettings().getRateLimit());
+        }
+    }
+
+    /** By queue ID, the first version of the catalog's descriptor that had each combination of limits. */
+    private final Table<Long, QueueLimits, Long> firstVersions = HashBasedTable.create();
+
     private final CommittedState state;
     private final Scheduler scheduler;
     private final Map<String, List<SharedPeriod>> periodsByName = new HashMap<>();
@@ -48,14 +61,24 @@ final class RateLimits implements Invariant {
             long queueId = change.after().getQueueId();
             var partition = commit.shard().partitionsByQueueId.get(queueId);
             var previous = commit.previousPartitions().get(queueId);
-            // In the commit that changes the settings, a lease may precede the change.
-            if (partition == null || (previous != null && !previous.queue().equals(partition.queue()))) continue;
+            // In the commit that changes the settings, a lease may precede the change. That can be a partition's first
+            // commit.
+            if (partition == null
+                    || (previous == null
+                            ? hadOtherLimits(partition.queue())
+                            : !previous.queue().equals(partition.queue()))) continue;
             for (TaskEvent event : change.after().getHistoryList()) {
                 if (event.getType() == TaskEvent.Type.LEASED
                         && event.getAttempt() > change.before().getAttempt())
                     checkLease(partition.queue(), event.getTime());
             }
         }
+    }
+
+    private boolean hadOtherLimits(QueueDescriptor queue) {
+        return firstVersions.row(queue.getQueueId()).entrySet().stream()
+                .anyMatch(entry ->
+                        entry.getValue() < queue.getVersion() && !entry.getKey().equals(QueueLimits.of(queue)));
     }
 
     private void checkCatalog() {
@@ -65,6 +88,7 @@ final class RateLimits implements Invariant {
             checkInvariant(
                     name.isEmpty() || state.rateLimitsByName.containsKey(name), "%s names an absent limit", queue);
             namedLimits.add(name);
+            firstVersions.row(queue.getQueueId()).putIfAbsent(QueueLimits.of(queue), queue.getVersion());
         }
         state.rateLimitsByName.forEach((name, record) -> {
             checkInvariant(record.getQueueCount() == namedLimits.count(name), "wrong queue count in %s", record);

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
 /** Injects one fault, undoes it after its duration, and waits until the affected nodes are back. */
@@ -54,21 +56,50 @@ final class FaultInjector {
                 : cluster.getStores().stream().map(ClusterNode::name).toList();
     }
 
+    /** A fault of the store affects set 0, which always has shards. Half of them affect the second set at the same time. */
     void injectFault(Fault fault) throws IOException, InterruptedException {
+        int secondSetIndex = isFaultOfOneSet(fault.type())
+                ? Math.floorMod(fault.seed(), temporary.listReplicaSets().size())
+                : 0;
+        if (secondSetIndex == 0) {
+            injectFault(fault, 0);
+            return;
+        }
+        var secondFault = new FutureTask<>(() -> {
+            injectFault(fault, secondSetIndex);
+            return fault;
+        });
+        var thread = new Thread(secondFault, "chaos-second-set");
+        thread.start();
+        try {
+            injectFault(fault, 0);
+            secondFault.get();
+        } catch (ExecutionException e) {
+            throw new IOException("the fault of replica set " + secondSetIndex + " failed", e.getCause());
+        } finally {
+            thread.join();
+        }
+    }
+
+    private boolean isFaultOfOneSet(FaultType type) {
+        return chaosCluster.getDatabase() == null
+                && type.getLayer() == FaultType.Layer.STORE
+                && type != FaultType.RESTART_STORES_GRACEFULLY
+                && type != FaultType.KILL_ALL_NODES;
+    }
+
+    private void injectFault(Fault fault, int setIndex) throws IOException, InterruptedException {
         run.recordFaultStart();
         try {
-            applyFault(fault);
+            applyFault(fault, setIndex);
         } finally {
             run.recordFaultEnd();
         }
     }
 
-    private void applyFault(Fault fault) throws IOException, InterruptedException {
+    private void applyFault(Fault fault, int setIndex) throws IOException, InterruptedException {
         var random = new SplittableRandom(fault.seed());
         String broker = brokers.get(random.nextInt(brokers.size()));
-        // A fault of the store affects one replica set.
-        int setIndex = Math.floorMod(
-                fault.seed(), Math.max(1, temporary.listReplicaSets().size()));
         List<String> replicas = chaosCluster.getDatabase() != null
                 ? stores
                 : temporary.listReplicaSets().get(setIndex).stream()

@@ -166,7 +166,7 @@ final class TaskTable {
                     REORDERED_TASK, "ID " + key.highestDeliveredTaskId + " of its key was handed out first", task);
         } else if (!isInCallOrder(task.previousTask, task)
                 || !isInCallOrder(task, task.nextTask)
-                || (!task.hasUndefinedOrder && task.description.index() < key.highestDeliveredIndex)) {
+                || (!task.hasUndefinedOrder && key.isOvertaken(task.description.index(), task.taskId))) {
             violations.addViolation(REORDERED_TASK, "committed out of call order", task);
         }
     }
@@ -201,7 +201,7 @@ final class TaskTable {
         }
         key.highestDeliveredTaskId = Math.max(key.highestDeliveredTaskId, task.taskId);
         if (!task.hasUndefinedOrder) {
-            key.highestDeliveredIndex = Math.max(key.highestDeliveredIndex, task.description.index());
+            key.recordDeliveredIndex(task.description.index(), task.taskId);
         }
     }
 

@@ -97,6 +97,29 @@ class OperatorHistoryTest {
     }
 
     @Test
+    void allowsLateAcknowledgmentOfCancelledTaskInCallOrder() {
+        acknowledgeCancelledTaskLate(12, 13);
+        history.assertViolations();
+    }
+
+    /** The task's ID is below that of the key's latest hand-out, but above that of the next call. */
+    @Test
+    void detectsLateAcknowledgmentOfCancelledTaskOutOfCallOrder() {
+        acknowledgeCancelledTaskLate(13, 12);
+        history.assertViolations(REORDERED_TASK);
+    }
+
+    private void acknowledgeCancelledTaskLate(long cancelledTaskId, long nextTaskId) {
+        TaskHistory cancelled = history.callEnqueue(KEY);
+        failPermanently(false);
+        operations.recordCancellationSent(task, true);
+        operations.recordSuccessorsCancelled(task);
+        for (long taskId : new long[] {nextTaskId, 14})
+            history.completeTask(history.pushTask(history.enqueueTask(KEY, taskId), taskId, 1));
+        history.acceptEnqueue(cancelled, cancelledTaskId, false);
+    }
+
+    @Test
     void detectsLossOfTaskEnqueuedAfterCancellation() {
         failPermanently(false);
         operations.recordCancellationSent(task, true);

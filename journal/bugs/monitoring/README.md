@@ -10,6 +10,7 @@ Metrics, alerts, search and the dashboard. The [journal](../../README.md) lists 
 - [Metrics omitted evicted partitions](metrics-omit-evicted-partitions.md)
 - [No critical alert fired while every enqueue failed (partly open)](store-outage-without-alert.md)
 - [Rankings omitted the counts of idle partitions](rankings-omitted-idle-partitions.md)
+- [Refused waits raised no alert](uncounted-refusals-of-waits.md)
 - [The dashboard never repeated a failed search](failed-search-is-not-repeated.md)
 - [The dashboard sent its token to another cluster](dashboard-token-of-other-cluster.md)
 - [The dashboard showed wrong states](dashboard-wrong-states.md)

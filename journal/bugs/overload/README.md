@@ -15,6 +15,7 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [One stalled shard got other shards' completions refused](stalled-shard-fills-receipt-limit.md)
 - [Opening streams in bulk delayed other calls](stream-flood-delays-calls.md)
 - [Producers that retried without a budget kept brokers overloaded](unlimited-retries.md)
+- [Refused batches were not delayed](refused-batches-not-delayed.md)
 - [Starved CPUs: a drained leader, low throughput, and no progress](starved-cpus.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Waiting feed readers exhausted the heap](feed-readers-exhaust-heap.md)

@@ -19,6 +19,7 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.protocol.v1.TaskCounts;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +182,64 @@ class OverloadTest {
         broker.advanceMillis(350);
         assertTrue(responses.stream().noneMatch(List::isEmpty));
         assertEquals(FLOOD_TASK_COUNT, countRefusals(responses));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delaysExcessRefusalsOfBatches(boolean usesStream) {
+        broker.setSpaceLow(true);
+        var link = new WorkerLink();
+        var stream = broker.getGateway().acceptClient(Principal.ANONYMOUS, link);
+        for (int id = 0; id < FLOOD_TASK_COUNT; id++) {
+            Request.Builder request = Request.newBuilder().setId(id);
+            for (int index = 0; index < 2; index++)
+                request.getEnqueueTasksBuilder()
+                        .addTasksBuilder()
+                        .setQueue("flooded")
+                        .setTaskKey("task-" + nextTaskIndex++)
+                        .setPayload(ByteString.EMPTY);
+            if (usesStream)
+                stream.onFrame(ClientFrame.newBuilder().addRequests(request).build());
+            else broker.getGateway().submit(Principal.ANONYMOUS, request.build(), link.responses::add);
+            broker.advanceMillis(0);
+        }
+
+        broker.advanceMillis(200);
+        assertTrue(link.responses.size() < FLOOD_TASK_COUNT / 2, "responseCount=" + link.responses.size());
+        broker.advanceMillis(1_000);
+        assertEquals(FLOOD_TASK_COUNT, link.responses.size());
+        for (Response response : link.responses) {
+            assertEquals(
+                    List.of(ErrorCode.OVERLOADED, ErrorCode.OVERLOADED),
+                    response.getEnqueueTasks().getResultsList().stream()
+                            .map(result -> result.getProblem().getCode())
+                            .toList());
+        }
+    }
+
+    /** One stream is paused after a twentieth of these refusals. */
+    @Test
+    void pausesProducersThatExceedTheRefusalBudgetOnlyTogether() {
+        broker.setSpaceLow(true);
+        broker.pauseMillis(200);
+        broker.advanceMillis(1);
+        var link = new WorkerLink();
+        for (int streamIndex = 0; streamIndex < 40; streamIndex++) {
+            ClientFrame.Builder frame = ClientFrame.newBuilder();
+            for (int id = 0; id < 1_000; id++)
+                frame.addRequestsBuilder()
+                        .setId(id)
+                        .getEnqueueTaskBuilder()
+                        .setQueue("flooded")
+                        .setTaskKey("task-" + nextTaskIndex++)
+                        .setPayload(ByteString.EMPTY);
+            broker.getGateway().acceptClient(Principal.ANONYMOUS, link).onFrame(frame.build());
+        }
+        broker.advanceMillis(50);
+
+        assertTrue(link.inputWindows.contains(64 << 10), "the gateway does not lag");
+        KnownIssue.expectFailure(
+                "no stream was paused", () -> assertTrue(link.inputWindows.contains(0), "no stream was paused"));
     }
 
     @Test

@@ -4,15 +4,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.TextFormat;
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.TaskRecords;
+import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -81,9 +85,26 @@ class TaskResultTest {
         assertEquals(
                 ErrorCode.OVERLOADED,
                 broker.await(responses.get(2_048)).getProblem().getCode());
+        assertEquals(1, broker.getCore().getMetrics().get(CoreMetrics.Counter.OVERLOADED_REQUESTS));
         assertEquals(List.of("a"), broker.drainTasks());
         assertEquals(
                 TaskState.COMPLETED, broker.await(responses.get(0)).getGetTask().getState());
+    }
+
+    @Test
+    void abandonedWaitsRefuseNoOtherCaller() throws TextFormat.ParseException {
+        Request query = TextFormat.parse(QUERY, Request.class);
+        for (int index = 0; index < 2_048; index++) {
+            Runnable disconnect = broker.getGateway().submit(Principal.ANONYMOUS, query, response -> {});
+            broker.advanceMillis(1);
+            disconnect.run();
+        }
+        broker.advanceMillis(10_000);
+
+        List<Response> responses = broker.submit(query);
+        broker.advanceMillis(100);
+
+        KnownIssue.expectFailure("waiting requests", () -> assertEquals(List.of(), responses));
     }
 
     @Test

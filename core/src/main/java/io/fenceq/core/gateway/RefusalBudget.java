@@ -1,6 +1,7 @@
 package io.fenceq.core.gateway;
 
 import io.fenceq.protocol.Enqueues;
+import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 
@@ -15,11 +16,16 @@ final class RefusalBudget {
     /** Negative while refusals exceed the budget, until the next check. */
     private int permitCount = MAX_PERMITS;
 
+    /** A batch succeeds if one of its tasks does. */
+    static boolean isSuccess(Response response) {
+        return response.hasEnqueueTasks()
+                ? response.getEnqueueTasks().getResultsList().stream().anyMatch(EnqueueResult::hasTask)
+                : !response.hasProblem();
+    }
+
     /** A caller that has named a timeout is answered at once, so that it learns that nothing was applied. */
     static boolean isDelayable(Request request, Response response) {
-        return response.hasProblem()
-                && Enqueues.countRefusedTasks(request, response) > 0
-                && !request.hasTimeoutMillis();
+        return !isSuccess(response) && Enqueues.countRefusedTasks(request, response) > 0 && !request.hasTimeoutMillis();
     }
 
     boolean hasPermits() {

@@ -2,11 +2,15 @@ package io.fenceq.core.gateway;
 
 import static io.fenceq.core.common.Context.SECOND;
 
+import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Delays the refusals of a stream that has far more of them than successes. A client that retries at once would otherwise
@@ -25,6 +29,8 @@ final class RefusalPacer {
     // The delayed refusals, which mostly share their problems. An object for each would lengthen every young
     // collection.
     private final ArrayDeque<Problem> problems = new ArrayDeque<>(1);
+    // 0 for a refusal of the whole request. A batch whose results differ would not fit, and is answered at once.
+    private final IntArrayFIFOQueue resultCounts = new IntArrayFIFOQueue(1);
     private final LongArrayFIFOQueue requestIds = new LongArrayFIFOQueue(1);
     private final LongArrayFIFOQueue dueNanos = new LongArrayFIFOQueue(1);
 
@@ -35,10 +41,14 @@ final class RefusalPacer {
     }
 
     void sendResponse(Request request, Response response, long nowNanos) {
-        if (!response.hasProblem()) {
+        List<EnqueueResult> results = response.getEnqueueTasks().getResultsList();
+        if (RefusalBudget.isSuccess(response)) {
             budget.recordSuccesses(1);
-        } else if (RefusalBudget.isDelayable(request, response)) {
-            problems.add(response.getProblem());
+        } else if (RefusalBudget.isDelayable(request, response)
+                && results.stream().allMatch(result -> result.equals(results.get(0)))) {
+            problems.add(
+                    results.isEmpty() ? response.getProblem() : results.get(0).getProblem());
+            resultCounts.enqueue(results.size());
             requestIds.enqueue(request.getId());
             dueNanos.enqueue(nowNanos + MAX_DELAY_NANOS);
             sendDueRefusals(nowNanos);
@@ -68,12 +78,15 @@ final class RefusalPacer {
         while (!problems.isEmpty() && (budget.tryAcquirePermit() || dueNanos.firstLong() <= nowNanos)) {
             dueNanos.dequeueLong();
             long requestId = requestIds.dequeueLong();
-            sender.sendResponse(
-                    requestId,
-                    Response.newBuilder()
-                            .setId(requestId)
-                            .setProblem(problems.remove())
-                            .build());
+            sender.sendResponse(requestId, createRefusal(requestId, problems.remove(), resultCounts.dequeueInt()));
         }
+    }
+
+    private static Response createRefusal(long requestId, Problem problem, int resultCount) {
+        Response.Builder response = Response.newBuilder().setId(requestId);
+        if (resultCount == 0) return response.setProblem(problem).build();
+        EnqueueResult result = EnqueueResult.newBuilder().setProblem(problem).build();
+        response.getEnqueueTasksBuilder().addAllResults(Collections.nCopies(resultCount, result));
+        return response.build();
     }
 }

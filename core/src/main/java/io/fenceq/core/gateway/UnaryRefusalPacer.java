@@ -47,7 +47,7 @@ final class UnaryRefusalPacer {
 
     private void sendResponse(
             Request request, Response response, CallerStatus caller, Consumer<Response> callback, long startNanos) {
-        if (!response.hasProblem()) {
+        if (RefusalBudget.isSuccess(response)) {
             budget.recordSuccesses(1);
             if (!refusals.isEmpty()) sendTimer.scheduleWithin(0);
         } else if (RefusalBudget.isDelayable(request, response)

@@ -29,6 +29,17 @@ final class StreamThrottleTest {
         assertEquals(0, throttle.computePauseNanos(PAGE_NANOS));
     }
 
+    /** A fifth of the commits are slow from the start, with or without pauses. */
+    @Test
+    void copiesWithoutPausesOnAMachineWhoseLatencyVariesForOtherReasons() {
+        for (int round = 0; round < 100; round++) {
+            recordCommits(4, 5);
+            recordCommits(1, 30);
+        }
+        KnownIssue.expectFailure(
+                "the copy pauses", () -> assertEquals(0, throttle.computePauseNanos(PAGE_NANOS), "the copy pauses"));
+    }
+
     private void recordCommits(int commitCount, long latencyMillis) {
         for (int i = 0; i < commitCount; i++) throttle.recordCommit(TimeUnit.MILLISECONDS.toNanos(latencyMillis));
     }

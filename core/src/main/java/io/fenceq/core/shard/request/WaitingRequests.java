@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.storage.Waiters;
@@ -31,6 +32,7 @@ final class WaitingRequests {
             else call.reject(ShardResponse.Rejection.NOT_OWNER);
         };
         if (!waiters.tryAdd(key, endNanos, restart)) {
+            shard.context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
             call.answer(ShardResponse.newBuilder()
                     .setResponse(Problems.createResponse(
                             ErrorCode.OVERLOADED,

@@ -2,6 +2,7 @@
 
 Tokens, scopes, certificates, passwords and the audit log. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [A crash could hide an operator's change from the audit log](crash-hid-operator-change.md)
 - [A database password appeared in errors](password-in-errors.md)
 - [A label bypassed the scope check of a redrive policy](redrive-label-bypasses-scope.md)
 - [A made-up receipt revealed tasks beyond the scope](forged-receipt-probe.md)

@@ -23,3 +23,15 @@ Two parts were fixable. The count was written only with a later record, so the e
 `SecureClusterTest.auditsEveryCallOfAFloodWithoutAToken` checks that records and counts add up to the calls, and keeps the expected failure. `OmittedCallsTest` checks the bound.
 
 **Tests.** `SecureClusterTest.auditsOperatorCallsThatAreRefusedBeforeExecution`, `SqsSignatureTest.auditsAnActionThatIsRefusedAtItsFirstRead`.
+
+## Why the limit stays
+
+A caller without a token chooses the rate of its calls and the path of each, so one record per call has no bound in bytes. A broker could keep all records only in one of three ways:
+
+| Option | Why not |
+|---|---|
+| Write every record | Anyone who reaches the port fills the log's disk, and delays the client threads. A full disk then loses the records of real operators. |
+| Delay the response until its record is written | The caller need not wait. It sends its call and disconnects, so the queue of records grows without a bound. |
+| Stop reading, or stop accepting, beyond the rate | A broker learns that a call has no token only by reading it. It would have to stop for everyone, or for a whole host, which behind a proxy is everyone. |
+
+Each turns a gap in the records of calls that had no effect into an outage that needs no token. This is an argument; none of the three was built. The counts keep what is bounded: the operation, outcome and host.

@@ -215,7 +215,7 @@ public final class Broker implements AutoCloseable {
                         new BufferedSecureRandom(),
                         clientServer.getOutputBudget()))
                 .toList();
-        List<Gateway> gateways = core.createGateways(threads, httpThreadCount, AuditLog::recordOperatorAction);
+        List<Gateway> gateways = core.createGateways(threads, httpThreadCount, new AuditLog());
         var unused = storeFormat.thenAccept(format -> {
             long announcedId = RestoredRows.getOriginalClusterId(format, layout.clusterId());
             gateways.forEach(gateway -> gateway.setAnnouncedClusterId(announcedId));

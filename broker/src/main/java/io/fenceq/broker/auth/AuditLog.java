@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.fenceq.core.access.AuditListener;
 import io.fenceq.core.access.Principal;
 import io.fenceq.protocol.v1.RepairResult;
 import io.fenceq.protocol.v1.Request;
@@ -15,20 +16,21 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.spi.LoggingEventBuilder;
 
 /** Writes one structured line per operator action. It has only the size of a payload, and no request has a credential. */
-public final class AuditLog {
+public final class AuditLog implements AuditListener {
     private static final Logger LOG = LoggerFactory.getLogger("io.fenceq.audit");
     private static final int MAX_VALUE_CHARS = 600;
 
-    private AuditLog() {}
+    @Override
+    public void onOperatorChangeStart(Principal principal, Request request) {
+        describeRequest(principal, request, "STARTED").log("Operator action");
+    }
 
-    public static void recordOperatorAction(Principal principal, Request request, Response response) {
-        FieldDescriptor operation = Request.getDescriptor()
-                .findFieldByNumber(request.getOperationCase().getNumber());
-        LoggingEventBuilder line = startRecord(
+    @Override
+    public void onOperatorAction(Principal principal, Request request, Response response) {
+        LoggingEventBuilder line = describeRequest(
                 principal,
-                operation.getJsonName(),
+                request,
                 response.hasProblem() ? response.getProblem().getCode().name() : "OK");
-        line = addFields(line, (Message) request.getField(operation));
         if (response.hasRepairTasks() && !request.getRepairTasks().getDryRun()) {
             line = line.addKeyValue(
                     "repairedTasks",
@@ -73,6 +75,13 @@ public final class AuditLog {
                 .addKeyValue("queues", token.queues())
                 .addKeyValue("expiresAt", token.expiresAt())
                 .log("Token change");
+    }
+
+    private static LoggingEventBuilder describeRequest(Principal principal, Request request, String outcome) {
+        FieldDescriptor operation = Request.getDescriptor()
+                .findFieldByNumber(request.getOperationCase().getNumber());
+        return addFields(
+                startRecord(principal, operation.getJsonName(), outcome), (Message) request.getField(operation));
     }
 
     private static LoggingEventBuilder startRecord(@Nullable Principal principal, String operation, String outcome) {

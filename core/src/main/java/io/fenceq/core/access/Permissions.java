@@ -188,6 +188,12 @@ public final class Permissions {
         };
     }
 
+    public static boolean isOperatorChange(Request request) {
+        return isOperatorAction(request)
+                && !request.hasGetTaskPayload()
+                && !request.getRepairTasks().getDryRun();
+    }
+
     /** Returns whether the owner needs to know who made {@code request}. */
     public static boolean needsCaller(Principal principal, Request request) {
         if (principal.isAnonymous()) return false;

@@ -209,6 +209,7 @@ public final class Gateway implements Role {
         call.isOverShare = isOverShare;
         call.extendForSize(request.getSerializedSize());
         if (Enqueues.countTasks(request) > 0) call.transitMillis = getTransitMillis(caller);
+        if (Permissions.isOperatorChange(request)) auditListener.onOperatorChangeStart(principal, request);
         startCall(call, Changes.addRequestId(request, context.random));
         return caller::markDisconnected;
     }

@@ -26,6 +26,8 @@ import io.fenceq.transport.HostResolver;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -115,6 +117,7 @@ public final class FenceqCommand {
         return root.setOut(new PrintWriter(System.out, /* autoFlush= */ true, UTF_8))
                 .setErr(new PrintWriter(System.err, /* autoFlush= */ true, UTF_8))
                 .registerConverter(Path.class, FenceqCommand::parsePath)
+                .registerConverter(Instant.class, FenceqCommand::parseTime)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(110)
@@ -137,6 +140,14 @@ public final class FenceqCommand {
         if (value.startsWith("~"))
             throw new CommandLine.TypeConversionException("\"~\" is not expanded; give the full path");
         return Path.of(value);
+    }
+
+    private static Instant parseTime(String value) {
+        try {
+            return Instant.ofEpochMilli(Instant.parse(value).toEpochMilli());
+        } catch (DateTimeParseException | ArithmeticException e) {
+            throw new CommandLine.TypeConversionException("'" + value + "' is not a time such as 2030-01-31T09:00:00Z");
+        }
     }
 
     private static int reportUsageError(ParameterException exception, String[] arguments) {

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the queue, task, key and status commands in this process, against two brokers on an in-memory store. */
 @Timeout(300)
@@ -218,7 +220,22 @@ class ApiCommandTest {
                         .asLong());
         runSuccessfully("task enqueue audited transfer-1 --payload x");
         assertEquals("enqueued", readJson("group events audited").get("type").asText());
+        assertEquals(1, runCommand("group update audited --event-retention 0s").exitStatus());
         assertTrue(runSuccessfully("group show audited").contains("7d"));
+        runSuccessfully("group update audited --event-retention 0s --yes");
+        assertEquals(4, runCommand("group events audited").exitStatus());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "queue update invalid --max-leased -1, '--max-leased must not be negative, but is -1'",
+        "group update invalid --partitions -1, '--partitions must not be negative, but is -1'",
+        "task enqueue invalid a --payload x --schedule-at +1000000000-01-01T00:00:00Z, is not a time"
+    })
+    void namesAValueThatIsOutOfRange(String command, String expectedMessage) {
+        Outcome outcome = runCommand(command);
+        assertEquals(2, outcome.exitStatus());
+        assertTrue(outcome.errors().contains(expectedMessage), outcome.errors());
     }
 
     @Test

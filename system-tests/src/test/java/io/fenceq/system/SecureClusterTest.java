@@ -121,6 +121,26 @@ class SecureClusterTest {
     }
 
     @Test
+    void commandsNeedOnlyTheScopesOfTheirRequests() throws Exception {
+        try (FenceqClient admin = connect(adminSecurity)) {
+            admin.createQueue("payouts", "payouts");
+            admin.enqueueTask("payouts", TaskRequest.of("payout-81", "9 EUR").withOrderingKey("account-7"));
+        }
+        String onCall = createToken("on-call", "read,administer", "payouts");
+        String repairer = createToken("repairer", "administer", "payouts");
+
+        assertEquals(0, runWithToken(onCall, "search", "account-7", "--queue=payouts"));
+        assertEquals(5, runWithToken(onCall, "backup", "resume"));
+        assertEquals(
+                5,
+                runWithToken(repairer, "task", "cancel", "payouts", "payout-81", "--successors=release", "--dry-run"));
+        assertEquals(0, runWithToken(onCall, "key", "retry", "payouts", "account-7", "--dry-run"));
+        assertEquals(
+                0, runWithToken(repairer, "task", "cancel", "payouts", "payout-81", "--successors=release", "--yes"));
+        assertEquals(3, runWithToken(onCall, "key", "retry", "payouts", "account-7", "--dry-run"));
+    }
+
+    @Test
     void refusesClientsWithoutTokenOrTrust() throws Exception {
         try (FenceqClient client = connect(ClientSecurity.NONE.withTls(LocalSecurity.getAuthorityFile(directory)))) {
             assertEquals(
@@ -215,6 +235,7 @@ class SecureClusterTest {
             }
         }
         for (String expected : List.of(
+                "broker-0 admin repairTask STARTED two\nlines",
                 "broker-0 admin repairTask OK two\nlines",
                 "broker-0 admin repairTask TASK_STATE_CONFLICT two\nlines",
                 "store-0 CN=admin initializeCluster OK ")) {
@@ -374,6 +395,27 @@ class SecureClusterTest {
         return FenceqClient.connect(ClientOptions.of(cluster.getHttpAddresses())
                 .withSecurity(security)
                 .withCallTimeout(TIMEOUT));
+    }
+
+    /** Returns the token's file, once the first broker accepts it. */
+    private static String createToken(String name, String actions, String queues) throws Exception {
+        Path file = Files.writeString(
+                directory.resolve(name + ".token"),
+                runTokenCommand("create", name, "--actions=" + actions, "--queues=" + queues));
+        List<String> request = List.of("GET", "/v1/queues", "");
+        waitUntil(() -> send(adminSecurity.withTokenFile(file), HttpClient.Version.HTTP_1_1, 0, request)
+                        .statusCode()
+                != 401);
+        return file.toString();
+    }
+
+    private static int runWithToken(String tokenFile, String... arguments) {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.addAll(List.of(
+                "--address=" + cluster.getHttpAddresses().get(0),
+                "--tls-ca=" + directory.resolve("tls/ca.crt"),
+                "--token-file=" + tokenFile));
+        return FenceqCommand.createCommandLine().execute(command.toArray(String[]::new));
     }
 
     private static String runTokenCommand(String... arguments) {

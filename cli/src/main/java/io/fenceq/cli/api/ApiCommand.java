@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
@@ -75,6 +76,7 @@ abstract class ApiCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException {
         checkArgumentEncoding();
+        checkCounts();
         ClientResources resources = ClientPreloader.getResources();
         try (FenceqClient openClient = FenceqClient.connect(connection
                 .createClientOptions()
@@ -145,6 +147,14 @@ abstract class ApiCommand implements Callable<Integer> {
 
     final ParameterException createUsageError(String message) {
         return new ParameterException(specification.commandLine(), message);
+    }
+
+    /** The API's counts are unsigned, so a broker would see a negative one as a number above 2^31. */
+    private void checkCounts() {
+        for (OptionSpec option : specification.commandLine().getParseResult().matchedOptions()) {
+            if (option.getValue() instanceof Integer count && count < 0)
+                throw createUsageError(option.longestName() + " must not be negative, but is " + count);
+        }
     }
 
     /** The JVM replaces the bytes that the locale's encoding cannot decode, which would silently change a key. */

@@ -9,6 +9,7 @@ import io.fenceq.protocol.v1.Request;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -59,8 +60,14 @@ public final class GroupCommand {
                         "Splits the group although its deduplication IDs will then cover only one ordering key, not a whole queue.")
         boolean narrowsDeduplication;
 
+        @Mixin
+        Confirmation confirmation = new Confirmation();
+
         @Override
-        ExitStatus runCommand() {
+        ExitStatus runCommand() throws IOException {
+            if (eventRetentionMillis != null && eventRetentionMillis == 0)
+                confirmAction(
+                        confirmation, "Turn off the change feed of group " + name + ", and discard all its events?");
             Request.Builder request = Request.newBuilder();
             if (eventRetentionMillis != null)
                 request.getUpdateGroupBuilder().setEventRetentionMillis(eventRetentionMillis);

@@ -54,26 +54,31 @@ final class RepairOptions {
     /** Applies {@code repair}, which has the action, unless the task has changed since its status was read. */
     ExitStatus repairTask(ApiCommand command, TaskStatus task, RepairTaskRequest.Builder repair) throws IOException {
         if (isDryRun) return command.printResult(task, TaskView::printTask);
-        if (repair.getAction() == RepairAction.CANCEL) {
-            command.confirmAction(
-                    confirmation,
-                    "Cancel the " + TaskView.formatConstant(task.getState()) + " task " + task.getTaskKey()
-                            + " of queue " + task.getQueue() + describeConsequence(repair.getSuccessors()) + "?");
-        }
-        if (repair.hasPayload()) {
-            command.confirmAction(
-                    confirmation,
-                    "Task " + task.getTaskKey() + " of queue " + task.getQueue()
-                            + " will run with another payload and a new idempotency key. Have you confirmed that no earlier attempt took effect?");
-        }
         repair.setQueue(task.getQueue())
                 .setTaskKey(task.getTaskKey())
-                .setReason(reason)
                 .setExpectedTaskId(task.getTaskId())
                 .setExpectedState(task.getState())
                 .setExpectedAttempt(task.getAttempt());
         if (task.hasScheduleAt()) repair.setExpectedScheduleAt(task.getScheduleAt());
         if (task.hasOrderingKey()) repair.setOrderingKey(task.getOrderingKey());
+        return sendRepair(command, TaskView.formatConstant(task.getState()) + " task", repair);
+    }
+
+    /** {@code repair} names its task, and {@code description} is a noun for that task in the question. */
+    ExitStatus sendRepair(ApiCommand command, String description, RepairTaskRequest.Builder repair) throws IOException {
+        if (repair.getAction() == RepairAction.CANCEL) {
+            command.confirmAction(
+                    confirmation,
+                    "Cancel the " + description + " " + repair.getTaskKey() + " of queue " + repair.getQueue()
+                            + describeConsequence(repair.getSuccessors()) + "?");
+        }
+        if (repair.hasPayload()) {
+            command.confirmAction(
+                    confirmation,
+                    "Task " + repair.getTaskKey() + " of queue " + repair.getQueue()
+                            + " will run with another payload and a new idempotency key. Have you confirmed that no earlier attempt took effect?");
+        }
+        repair.setReason(reason);
         TaskStatus result;
         try {
             result = command.sendRequest(Request.newBuilder().setRepairTask(repair))
@@ -81,12 +86,12 @@ final class RepairOptions {
         } catch (FenceqException failure) {
             if (failure.isOutcomeUnknown()) {
                 command.printNote(
-                        "The repair may have changed taskKey=" + task.getTaskKey() + " of queue=" + task.getQueue()
+                        "The repair may have changed taskKey=" + repair.getTaskKey() + " of queue=" + repair.getQueue()
                                 + ". Check it with `task show`, and repeat the repair only with a `task` command: a `key` command would select the next task.");
             }
             throw failure;
         }
         return command.printResult(
-                result, "Task " + task.getTaskKey() + " is " + TaskView.formatConstant(result.getState()) + ".");
+                result, "Task " + repair.getTaskKey() + " is " + TaskView.formatConstant(result.getState()) + ".");
     }
 }

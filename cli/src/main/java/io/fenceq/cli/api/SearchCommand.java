@@ -10,6 +10,7 @@ import io.fenceq.protocol.v1.SearchTasksRequest;
 import io.fenceq.protocol.v1.SearchTasksResponse;
 import java.io.PrintWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,9 +28,17 @@ public final class SearchCommand extends ApiCommand {
             description = "Search only the queues whose names start with it.")
     String prefix = "";
 
+    @Option(
+            names = "--queue",
+            paramLabel = "QUEUE",
+            description = "Search only this queue, as with a token that covers no prefix.")
+    @Nullable
+    String queue;
+
     @Override
     ExitStatus runCommand() {
         var search = SearchTasksRequest.newBuilder().setText(text).setPrefix(prefix);
+        if (queue != null) search.setQueue(queue);
         SearchTasksResponse matches =
                 sendRequest(Request.newBuilder().setSearchTasks(search)).getSearchTasks();
         printResult(matches, this::printMatches);

@@ -4,6 +4,7 @@ import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.Failures;
 import io.fenceq.cli.output.TaskView;
 import io.fenceq.client.FenceqException;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairResult;
 import io.fenceq.protocol.v1.RepairTaskRequest;
@@ -68,7 +69,17 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
     @Override
     final ExitStatus runCommand() throws IOException {
         if (taskKey != null && state == null && errorText.isEmpty() && requestId.isEmpty()) {
-            TaskStatus task = TaskCommand.fetchTask(this, queue, taskKey, orderingKey);
+            TaskStatus task;
+            try {
+                task = TaskCommand.fetchTask(this, queue, taskKey, orderingKey);
+            } catch (FenceqException failure) {
+                if (failure.getCode() != ErrorCode.PERMISSION_DENIED || options.isDryRun) throw failure;
+                // A repair needs no read action, and the owner refuses a step that has continued.
+                RepairTaskRequest.Builder repair =
+                        createRepair().setQueue(queue).setTaskKey(taskKey);
+                if (orderingKey != null) repair.setOrderingKey(orderingKey);
+                return options.sendRepair(this, "task", repair);
+            }
             String conflict = findConflict(task);
             if (conflict == null) return options.repairTask(this, task, createRepair());
             printNote(Failures.ERROR_PREFIX + "taskKey=" + taskKey + " " + conflict);

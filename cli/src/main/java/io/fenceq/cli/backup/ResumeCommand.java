@@ -1,8 +1,12 @@
 package io.fenceq.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.fenceq.cli.connection.ConnectionOptions;
+import io.fenceq.cli.output.ExitStatus;
+import io.fenceq.cli.output.Failures;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
 import io.fenceq.core.shard.takeover.CatalogMerge;
@@ -54,6 +58,13 @@ final class ResumeCommand implements Callable<Integer> {
         try (FenceqClient client = FenceqClient.connect(connection.createClientOptions())) {
             if (summary == null) resumeAllQueues(client, backup);
             else resumeQueuesOfBackup(client, summary);
+        } catch (IOException e) {
+            if (!(e.getCause() instanceof FenceqException refusal)
+                    || ExitStatus.findForFailure(refusal) != ExitStatus.ACCESS_DENIED) throw e;
+            System.err.println(Failures.ERROR_PREFIX
+                    + "the replay has not ended, although some queues may have been resumed. The token needs read and administer on *: "
+                    + refusal.getMessage());
+            return ExitStatus.ACCESS_DENIED.code;
         }
         return 0;
     }
@@ -171,9 +182,10 @@ final class ResumeCommand implements Callable<Integer> {
         try {
             return Optional.of(call.get());
         } catch (ExecutionException e) {
-            if (e.getCause() instanceof FenceqException problem && problem.getCode() == ErrorCode.QUEUE_NOT_FOUND)
+            Throwable cause = requireNonNull(e.getCause());
+            if (cause instanceof FenceqException problem && problem.getCode() == ErrorCode.QUEUE_NOT_FOUND)
                 return Optional.empty();
-            throw new IOException("cannot resume every queue; run the command again: " + e.getMessage(), e);
+            throw new IOException("cannot resume every queue; run the command again: " + cause.getMessage(), cause);
         }
     }
 }

@@ -53,7 +53,11 @@ public final class TaskView {
         Table table = new Table()
                 .addRow("Queue", task.getQueue())
                 .addRow("Task key", task.getTaskKey())
-                .addRow("Ordering key", task.getOrderingKey())
+                .addRow(
+                        "Ordering key",
+                        task.hasEnqueuedAt() || task.hasOrderingKey()
+                                ? task.getOrderingKey()
+                                : "(not kept for a finished task)")
                 .addRow(
                         "State",
                         formatConstant(task.getState())
@@ -74,7 +78,7 @@ public final class TaskView {
                     "Result",
                     task.hasResult()
                             ? formatBytes(task.getResult())
-                            : task.getResultSize() + " bytes (needs read-payload)");
+                            : task.getResultSize() + " bytes (needs read-payload on the queue of the last step)");
         if (task.hasFairnessKey()) table.addRow("Fairness key", task.getFairnessKey());
         table.printTo(output);
         printHistory(output, task);
@@ -174,7 +178,7 @@ public final class TaskView {
         String status = switch (key.getStatus()) {
             case IDLE -> "has no unfinished task";
             case AWAITING_WORKER ->
-                "waits for a worker of queue " + key.getCurrentTask().getQueue();
+                "waits for a worker of queue " + key.getCurrentTask().getQueue() + ", or for a limit of that queue";
             case RUNNING -> "is running";
             case DELAYED ->
                 "waits " + Durations.formatElapsed(key.getCurrentTask().getRemainingMillis())

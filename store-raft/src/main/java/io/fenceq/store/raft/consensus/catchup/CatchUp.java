@@ -71,6 +71,7 @@ public final class CatchUp {
 
     public void holdLogForReader(long readerId, long index) {
         retention.holdLogForReader(readerId, index);
+        holdFile.onReaderHold(readerId, retention::createHoldRecord);
     }
 
     public boolean hasBackupHold() {

@@ -41,6 +41,17 @@ final class LogHoldFile {
 
     void onTick(Supplier<LogHoldRecord> holds) {
         ticksSinceSave = Math.min(ticksSinceSave + 1, SAVE_INTERVAL_TICKS);
+        saveIfDue(holds);
+    }
+
+    /** An outdated index only keeps more of the log, but a reader that the file lacks would have no hold. */
+    void onReaderHold(long readerId, Supplier<LogHoldRecord> holds) {
+        if (savedRecord.containsIndexesByReaderId(readerId)) return;
+        ticksSinceSave = SAVE_INTERVAL_TICKS;
+        saveIfDue(holds);
+    }
+
+    private void saveIfDue(Supplier<LogHoldRecord> holds) {
         if (isSaving || ticksSinceSave < SAVE_INTERVAL_TICKS) return;
         LogHoldRecord record = holds.get();
         if (record.equals(savedRecord)) return;

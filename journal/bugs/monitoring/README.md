@@ -8,7 +8,7 @@ Metrics, alerts, search and the dashboard. The [journal](../../README.md) lists 
 - [A rolling restart resolved a queue's alerts](restart-resolves-alerts.md)
 - [A search result opened another account's task](search-opened-another-task.md)
 - [Metrics omitted evicted partitions](metrics-omit-evicted-partitions.md)
-- [No critical alert fired while every enqueue failed (partly open)](store-outage-without-alert.md)
+- [No critical alert fired while every enqueue failed](store-outage-without-alert.md)
 - [Rankings omitted the counts of idle partitions](rankings-omitted-idle-partitions.md)
 - [Refused waits raised no alert](uncounted-refusals-of-waits.md)
 - [The dashboard never repeated a failed search](failed-search-is-not-repeated.md)

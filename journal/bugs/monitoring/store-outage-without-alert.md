@@ -1,4 +1,4 @@
-# No critical alert fired while every enqueue failed (partly open)
+# No critical alert fired while every enqueue failed
 
 Found by an independent tester (a model).
 
@@ -9,7 +9,7 @@ Found by an independent tester (a model).
 **Fix.** `FenceqStoreUnavailable` fires if writes or reads time out and none of that kind is answered. Stopping the heartbeats was rejected, because every shard would move at each such stall.
 A broker is also not ready while `pg_stat_replication` shows fewer synchronous standbys than its commits need (`DataLossDetectorTest.isNotWritableWithoutSynchronousStandby`).
 
-**What remains.** The cluster's health tests only commits, so it stays `healthy` while only reads fail. No fix was tried, and it has no test.
+The cluster's health also tests a read (`MonitoringTest.isUnavailableWhileTheStoreCommitsButAnswersNoRead`).
 
 **Cost.** None.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Each group's leader decides from the zones that it knows, and the command reported only the first refusal.
 
-**Fix.** Partial. The refusal says that the change is partly applied, and how to finish or undo it. Open: `store replicas` and `store verify` use only group 0's members.
+**Fix.** The refusal says that the change is partly applied, and how to finish or undo it. `store replicas` and `store verify` use each group's own members.
 
-**Test.** `MemberChangesTest.reportsAPartlyAppliedChange`. The open part has no test.
+**Test.** `MemberChangesTest.reportsAPartlyAppliedChange`; `PartlyAppliedChangeTest`.

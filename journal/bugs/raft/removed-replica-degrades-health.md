@@ -6,6 +6,6 @@
 
 **Cause.** `LeaderRouter` keeps every address that any node lists, and the removed node lists itself.
 
-**Fix.** Open. Stop the removed node.
+**Fix.** The client forgets a node that the members no longer list.
 
-**Test.** None.
+**Test.** `RaftStoreClientTest.forgetsARemovedReplicaThatStillListsItself`.

@@ -7,4 +7,4 @@ The alternative was to commit the record with the change. That needs a stored ta
 
 **Cost.** An operator's change has two records. The log is not synced, so a machine's power loss can still take both.
 
-**Test.** `SecureClusterTest.auditsOperatorsAndRevealsNoPayloadHeaderOrToken`.
+**Tests.** `AuditTest` for the order, and `SecureClusterTest.auditsOperatorsAndRevealsNoPayloadHeaderOrToken`.

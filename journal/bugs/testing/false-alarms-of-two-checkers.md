@@ -9,4 +9,4 @@ Runs of `chaos` and of the simulation (by models) showed these. Neither got a pl
 
 With the new `RateLimits` class on the class path of 0.5.0, that seed passes.
 
-**Tests.** `OperatorHistoryTest.allowsLateAcknowledgmentOfCancelledTaskInCallOrder` and its counterpart `detects...OutOfCallOrder`.
+**Tests.** `OperatorHistoryTest.allowsLateAcknowledgmentOfCancelledTaskInCallOrder` and its counterpart `detects...OutOfCallOrder`; `RateLimitsTest`. The seed's partition came from a split. Three scripted scenarios did not reproduce that commit, so the test builds it.

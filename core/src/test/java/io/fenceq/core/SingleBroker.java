@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.TextFormat;
+import io.fenceq.core.access.AuditListener;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.core.common.PeerFrames;
@@ -80,6 +81,7 @@ final class SingleBroker implements Clock {
     private Gateway gateway;
     private Store store;
     private BrokerCore core;
+    private AuditListener auditListener = (caller, request, response) -> {};
     private Principal principal = Principal.ANONYMOUS;
     private boolean isSpaceLow;
     private boolean areReadsFailing;
@@ -229,6 +231,11 @@ final class SingleBroker implements Clock {
     void restart() {
         store.close();
         start();
+    }
+
+    void restartWithAuditListener(AuditListener listener) {
+        auditListener = listener;
+        restart();
     }
 
     /** Frees memory in a long test. No snapshot can be restored afterwards. */
@@ -480,7 +487,7 @@ final class SingleBroker implements Clock {
         gateways = core.createGateways(
                 Collections.nCopies(gatewayCount, new GatewayThread(handOffs::add, this, peers, random, outputBudget)),
                 0,
-                (caller, request, response) -> {});
+                auditListener);
         gateway = gateways.get(0);
         runUntil(() -> core.getStatus().isSettled(), nowNanos + 1_000 * MILLISECOND);
     }

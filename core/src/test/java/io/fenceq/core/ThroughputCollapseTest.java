@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.LoadModel.Load;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Loads within the modelled store's capacity, which must keep their throughput after a disturbance. */
@@ -31,6 +32,30 @@ class ThroughputCollapseTest {
         Load load = createCheckpointedBacklog(model, 4);
 
         expectFailure(LOW_THROUGHPUT, () -> checkThroughput(model, load, 16));
+    }
+
+    /** The load is three quarters of the capacity, and the slots suffice for it. A task that waits for one costs more. */
+    @Test
+    void endsTheWaitsOfTheBusiestQueueAfterAStall() {
+        var model = new LoadModel(5_000, 1);
+        Load busy = model.addLoad("busy", 1).startWorker(200);
+        Load small = model.addLoad("small", 50).startWorker(200);
+        busy.tasksPerSecond = 2_000;
+        small.tasksPerSecond = 1_750;
+        for (Load load : List.of(busy, small)) {
+            load.expectsOutage = true;
+            load.timeoutMillis = 30_000;
+        }
+        model.runSeconds(6);
+        assertTrue(busy.getDispatchP99Millis() < 100, "the queue waits without a stall");
+
+        model.stallStoreMillis(2_000);
+        model.runSeconds(22);
+        model.runSeconds(4);
+
+        expectFailure(
+                "tasks still wait",
+                () -> assertTrue(busy.getDispatchP99Millis() < 1_000, "tasks still wait 20 s after the stall"));
     }
 
     /** With its tables in memory, PostgreSQL spends at most twice as much on a task that outlives a checkpoint. */

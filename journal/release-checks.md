@@ -28,5 +28,5 @@ ran through the upgrade from 0.4.1, and again after each upgrade.
 | A retried `DeleteQueue` got `QueueDoesNotExist`, once in three runs | An earlier try of that call had finished the deletion. 0.4.1 has the same code, and the manual now says so. |
 | A store node could not bind its HTTP port, once in four runs | Another process held it, probably a test that had drawn the same port. |
 
-48,000 further seeds ran on 76e4acc6, from 5000001 on. Three failed, and the [known issues](../docs/known-issues.md#other) list them. Only the third was traced: its partition did not exist before the commit, so the checker did not exempt
-that commit as one that changes the settings. The checker is unchanged.
+48,000 further seeds ran on 76e4acc6, from 5000001 on. Three failed, and the [known issues](../docs/known-issues.md#other) list two. The third was a [false alarm](bugs/testing/false-alarms-of-two-checkers.md), which is fixed.
+In 5036632, admission control refused enqueues that had queued at the owner of a hot shard. Its trace shows a new ID block, and so a commit, for about every three tasks, so that seed's tiny limits probably put the load above the capacity. No scenario confirms that.

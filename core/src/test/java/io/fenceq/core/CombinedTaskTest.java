@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.TextFormat;
+import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -13,6 +14,7 @@ import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadOperation;
 import io.fenceq.store.WriteOperation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -213,6 +216,86 @@ class CombinedTaskTest {
 
         assertEquals(TaskState.LEASED, broker.getTask("q", "charge").getState());
         assertEquals(20, Collections.frequency(listStoredTables(), LEASED_INDEX));
+    }
+
+    @Test
+    void keepsOnePageOfOldLeasesCombined() throws TextFormat.ParseException {
+        leaseAtEnqueue(9, "x");
+        broker.advanceMillis(2 * CombinedTasks.MAX_WAIT_MILLIS);
+
+        assertEquals(2, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+        assertEquals(8, Collections.frequency(listStoredTables(), LEASED_INDEX));
+    }
+
+    @Test
+    void splitsOnlyTheTasksOfAListedPage() throws TextFormat.ParseException {
+        leaseAtEnqueue(9, "x");
+
+        List<String> taskKeys = new ArrayList<>();
+        String pageToken = "";
+        do {
+            var page = broker.call("list_tasks {queue: 'q' state: LEASED page_size: 1 page_token: '" + pageToken + "'}")
+                    .getListTasks();
+            page.getTasksList().forEach(task -> taskKeys.add(task.getTaskKey()));
+            assertEquals(taskKeys.size(), Collections.frequency(listStoredTables(), LEASED_INDEX));
+            pageToken = page.getNextPageToken();
+        } while (!pageToken.isEmpty());
+
+        assertEquals(10, Set.copyOf(taskKeys).size());
+    }
+
+    @Test
+    void writesALargePayloadOnceDespiteATakeover() throws TextFormat.ParseException {
+        // A commit of the other broker is full before the lease of such a task.
+        broker = new SingleBroker(BrokerOptions.getDefaults());
+        enqueueForIdleWorker();
+        String payload = "x".repeat(2_000);
+        leaseAtEnqueue(1, payload);
+        assertEquals(2, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+
+        broker.restart();
+        broker.advanceMillis(31_000);
+
+        List<Byte> tablesWithPayload = new ArrayList<>();
+        broker.convertSnapshot((key, value) -> {
+            if (value.length >= payload.length()) tablesWithPayload.add(key[0]);
+            return value;
+        });
+        assertEquals(List.of(RowKeys.BODY), tablesWithPayload);
+        assertEquals(
+                Set.of("payload of charge", payload),
+                broker.leaseTasks().stream()
+                        .map(task -> task.getPayload().toStringUtf8())
+                        .collect(Collectors.toSet()));
+    }
+
+    @Test
+    void splitsEachPageOfATakeoverBeforeItReadsTheNext() throws TextFormat.ParseException {
+        leaseAtEnqueue(9, "x");
+        broker.takeReads();
+
+        broker.restart();
+        broker.getTask("q", "charge");
+
+        List<Long> minSequences = new ArrayList<>();
+        for (ReadOperation read : broker.takeReads()) {
+            if (read instanceof ReadOperation.Scan scan
+                    && scan.fromKey()[0] == RowKeys.COMBINED_TASK
+                    && scan.fromKey().length > 1) minSequences.add(scan.minSequence());
+        }
+        assertTrue(minSequences.size() >= 4, minSequences::toString);
+        assertEquals(minSequences.size(), Set.copyOf(minSequences).size(), minSequences::toString);
+    }
+
+    private void leaseAtEnqueue(int taskCount, String payload) throws TextFormat.ParseException {
+        broker.openStream(new ArrayList<>())
+                .onFrame(TextFormat.parse(
+                        "subscription {queues: 'q' session_id: 8} credits: " + taskCount, ClientFrame.class));
+        for (int index = 0; index < taskCount; index++) {
+            broker.advanceMillis(10);
+            broker.call("enqueue_task {queue: 'q' task_key: 'payout-%d' ordering_key: 'account-%d' payload: '%s'}"
+                    .formatted(index, index, payload));
+        }
     }
 
     @Test

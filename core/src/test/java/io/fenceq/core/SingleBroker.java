@@ -63,7 +63,7 @@ import java.util.stream.Stream;
 final class SingleBroker implements Clock {
     private static final long MILLISECOND = 1_000_000;
     private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
-    private static final BrokerOptions OPTIONS = createOptions(2, 1 << 20, 0);
+    static final BrokerOptions OPTIONS = createOptions(2, 1 << 20, 0);
 
     static final int SHARD_COUNT = 8;
 

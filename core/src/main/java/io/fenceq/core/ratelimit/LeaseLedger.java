@@ -106,6 +106,16 @@ public final class LeaseLedger {
         nextCountNanos = 0;
     }
 
+    /** Returns whether a shard has yet to report. */
+    public boolean isCounting() {
+        return !uncountedShards.isEmpty();
+    }
+
+    /** Counts all shards but {@code shardsInUse} as having reported. */
+    public void skipUnusedShards(BitSet shardsInUse) {
+        uncountedShards.and(shardsInUse);
+    }
+
     /** Applies a request that may be a delayed or repeated copy. The caller commits the ledger before it responds. */
     public PermitResponse exchangePermits(PermitRequest request, long shardNanos) {
         long holderId = request.getHolderId();

@@ -40,7 +40,7 @@ final class LeasePermitPool extends PermitPool {
     }
 
     boolean isIdle() {
-        return limiterCount == 0 && !isRequestInFlight() && !hasPendingPermits() && getReportNanos() == NO_REPORT;
+        return !isRequestInFlight() && !hasPendingPermits() && getReportNanos() == NO_REPORT;
     }
 
     @Override

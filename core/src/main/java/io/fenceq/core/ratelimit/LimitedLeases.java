@@ -14,11 +14,12 @@ import io.fenceq.core.proto.PermitResponse;
 /**
  * The leases of one shard under one limit, and the pools that report them.
  *
- * <p>Invariant: {@link #leasedCount} is at least the number in the store, now and after every commit that is decided.
+ * <p>Invariant: with the leases of evicted partitions, {@link #leasedCount} is at least the number in the store, now and after every commit that is decided.
  */
 final class LimitedLeases {
-    /** Outlasts the permits of a rate limit that were granted before its shared limit got a limit on leased tasks. */
     private static final long IDLE_TIMEOUT_NANOS = 5 * SECOND;
+
+    private static final long REMOVAL_RETRY_DELAY_NANOS = SECOND / 10;
 
     final ShardLeaseLimits shard;
     final FreedPermits freedPermits;
@@ -29,6 +30,7 @@ final class LimitedLeases {
     /** Under a queue's own limit, the ready tasks of its partition at the latest start or end of a lease. */
     long readyCount;
 
+    private final ShardLeaseLimits.LimitId id;
     private final LeasePermitPool regularPool;
     private final LeasePermitPool skippedPool;
     private final Timers.Timer removalTimer;
@@ -40,12 +42,13 @@ final class LimitedLeases {
     /** An earlier request has not reported the current limit, or a lease that began without a permit. */
     private long minReuseSequence;
 
-    private long lastUseNanos;
+    private long removalNanos;
 
-    LimitedLeases(ShardLeaseLimits shard, LimitReference limit, Runnable removeLeases) {
+    LimitedLeases(ShardLeaseLimits shard, ShardLeaseLimits.LimitId id, LimitReference limit, Runnable removeLeases) {
         this.shard = shard;
+        this.id = id;
         this.limit = limit;
-        isCounted = limit.getSharedName().isEmpty();
+        isCounted = limit.getSharedName().isEmpty() || shard.isReportingAllLimits();
         freedPermits = new FreedPermits(this);
         regularPool = new LeasePermitPool(this, false);
         skippedPool = new LeasePermitPool(this, true);
@@ -53,8 +56,20 @@ final class LimitedLeases {
     }
 
     void recordUse() {
-        lastUseNanos = shard.pools.context.getNanos();
+        removalNanos = shard.pools.context.getNanos() + IDLE_TIMEOUT_NANOS;
         removalTimer.scheduleWithin(IDLE_TIMEOUT_NANOS);
+    }
+
+    /** No budget counts this object without a partition in memory, so it is removed as soon as it is idle. */
+    void endUse() {
+        removalNanos = 0;
+        removalTimer.scheduleWithin(REMOVAL_RETRY_DELAY_NANOS);
+    }
+
+    /** The shard counts these leases until their partition is loaded again. */
+    void removeEvictedLeases(long count) {
+        leasedCount -= count;
+        if (leasedCount == 0) endUse();
     }
 
     long getVersion() {
@@ -103,7 +118,7 @@ final class LimitedLeases {
 
     /** Returns the number of leases and of freed permits that the shard keeps. */
     long countKeptPermits() {
-        return leasedCount - releasingCount;
+        return leasedCount + shard.countEvictedLeases(id) - releasingCount;
     }
 
     void offerFreedPermit() {
@@ -163,7 +178,7 @@ final class LimitedLeases {
                 .getLeasesBuilder()
                 .setTenureEpoch(shard.tenure.getTenureEpoch())
                 .setReadyCount(Ints.saturatedCast(readyCount))
-                .setLeasedCount(Math.toIntExact(leasedCount));
+                .setLeasedCount(Math.toIntExact(leasedCount + shard.countEvictedLeases(id)));
         getPool(!pool.isForSkipped).reportUsedPermits();
         return limit.getSharedName().isEmpty() ? limit.getFirstShard() : Context.CATALOG_SHARD;
     }
@@ -179,8 +194,10 @@ final class LimitedLeases {
 
     private void removeIfIdle(Runnable removeLeases) {
         if (!shard.isOpen()) return;
-        boolean isUnused = shard.pools.context.getNanos() >= lastUseNanos + IDLE_TIMEOUT_NANOS;
-        if (isUnused && leasedCount == 0 && regularPool.isIdle() && skippedPool.isIdle()) removeLeases.run();
-        else removalTimer.scheduleWithin(IDLE_TIMEOUT_NANOS);
+        boolean isUnused = shard.pools.context.getNanos() >= removalNanos
+                && leasedCount == 0
+                && regularPool.limiterCount + skippedPool.limiterCount == 0;
+        if (isUnused && regularPool.isIdle() && skippedPool.isIdle()) removeLeases.run();
+        else removalTimer.scheduleWithin(isUnused ? REMOVAL_RETRY_DELAY_NANOS : IDLE_TIMEOUT_NANOS);
     }
 }

@@ -205,11 +205,11 @@ public final class Shard {
         return countTasks(state) > 0;
     }
 
-    private long countUnretiredTasks() {
+    public long countUnretiredTasks() {
         return TaskStates.LISTABLE.stream().mapToLong(this::countTasks).sum();
     }
 
-    long countTasks(TaskState state) {
+    public long countTasks(TaskState state) {
         return partitions.evicted.countTasks(state)
                 + getPartitions().stream()
                         .mapToLong(partition -> partition.countTasks(state))

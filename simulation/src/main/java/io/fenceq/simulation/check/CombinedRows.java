@@ -128,7 +128,8 @@ final class CombinedRows {
                 TaskPointer.newBuilder().setTaskRow(task.getTaskRow()).build().toByteString();
         Map<ByteString, ByteString> rows = new LinkedHashMap<>();
         rows.put(task.getTaskRow(), record.toByteString());
-        rows.put(createKey(RowKeys.BODY, record), task.getBody());
+        if (!task.getBody().isEmpty() || record.getBodyBytes() == 0)
+            rows.put(createKey(RowKeys.BODY, record), task.getBody());
         rows.put(createKey(RowKeys.getStateTable(record.getState()), record), pointer);
         if (record.getIsSuccessor())
             rows.put(ByteString.copyFrom(RowKeys.forSuccessor(record.getKeyRow(), record.getTaskId())), pointer);

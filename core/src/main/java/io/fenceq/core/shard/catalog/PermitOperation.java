@@ -14,6 +14,7 @@ import io.fenceq.core.ratelimit.LeaseLedger;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.protocol.v1.ErrorCode;
+import java.util.BitSet;
 
 /** Grants permits of a limit. The grant is committed first, so that no later owner grants the same ones. */
 public final class PermitOperation extends RequestOperation {
@@ -72,9 +73,27 @@ public final class PermitOperation extends RequestOperation {
         if (isWaiting()) return;
         row.ledger.updateLimit(
                 limit, shard.context.layout.getShardCount(), shard.dataLoss.getHistoryId(), getShardNanos());
+        boolean areShardsKnown = applySurvey(row.ledger, limit);
         PermitResponse response = row.ledger.exchangePermits(request.getRequestPermits(), getShardNanos());
-        // A notice grants nothing, so it need not await the commit.
-        for (LeaseLimitNotice.Builder notice : row.ledger.collectNotices(getShardNanos())) {
+        if (areShardsKnown) sendNotices(row.ledger);
+        row.markChanged();
+        replyWithPermits(response.toBuilder());
+    }
+
+    /** Returns false while it is unknown which shards must report to the ledger of a shared limit. */
+    private boolean applySurvey(LeaseLedger ledger, LimitReference limit) {
+        if (limit.getSharedName().isEmpty() || !ledger.isCounting()) return true;
+        BitSet shardsInUse = shard.partitions
+                .leaseLimits
+                .getSurvey()
+                .findShards(limit.getSharedName(), limit.getRate().getVersion());
+        if (shardsInUse != null) ledger.skipUnusedShards(shardsInUse);
+        return shardsInUse != null;
+    }
+
+    /** A notice grants nothing, so it need not await the commit. */
+    private void sendNotices(LeaseLedger ledger) {
+        for (LeaseLimitNotice.Builder notice : ledger.collectNotices(getShardNanos())) {
             shard.resources
                     .permitPools
                     .getSource()
@@ -83,8 +102,6 @@ public final class PermitOperation extends RequestOperation {
                             notice.setLimit(request.getRequestPermits().getLimit())
                                     .build());
         }
-        row.markChanged();
-        replyWithPermits(response.toBuilder());
     }
 
     private long getShardNanos() {

@@ -244,11 +244,22 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
         if (scanResult == null
                 && requireMemory(valueBytes + Math.min(IndexPages.MAX_PAGE_BYTES, (long) maxRows * MAX_RECORD_BYTES))) {
             beginWait();
-            scheduler.combinedTasks.splitRange(fromKey, toKey);
-            scheduler.storage.tenure.afterCommit(
-                    () -> scheduler.storage.reader.scanRows(fromKey, toKey, maxRows, valueBytes, this::finishScan));
+            startScan(fromKey, toKey, maxRows, valueBytes);
         }
         return scanResult;
+    }
+
+    /** The scan ends before the first index row that the store lacks because its task stays combined. */
+    private void startScan(byte[] fromKey, byte[] toKey, int maxRows, int valueBytes) {
+        byte[] unsplitKey = scheduler.combinedTasks.splitRange(fromKey, toKey, maxRows);
+        byte[] endKey = unsplitKey == null ? toKey : unsplitKey;
+        scheduler.storage.tenure.afterCommit(() ->
+                scheduler.storage.reader.scanRows(fromKey, endKey, maxRows, valueBytes, page -> {
+                    if (unsplitKey == null) finishScan(page);
+                    else if (!page.rows().isEmpty())
+                        finishScan(new ReadResult.Rows(page.sequence(), page.rows(), /* hasMore= */ true));
+                    else if (!isEnded) startScan(fromKey, toKey, maxRows, valueBytes);
+                }));
     }
 
     /** Like {@link #requireScan}, but it reserves no memory, and the page may lack uncommitted changes. */

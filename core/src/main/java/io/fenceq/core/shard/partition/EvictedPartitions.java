@@ -143,6 +143,7 @@ public final class EvictedPartitions {
         continuedCount += sign * partition.counters.getContinuedCount();
         if (partition.isPaused()) pausedReadyCount += sign * partition.countTasks(TaskState.READY);
         QueueDescriptor queue = partition.getDescriptor();
+        partitions.leaseLimits.addEvictedLeases(queue, sign * partition.countTasks(TaskState.LEASED));
         if (partition.countTasks(TaskState.SCHEDULED) == 0
                 || !(queue.getAwaitsReplay() || queue.getIsCreatedDuringReplay())) return;
         var descriptor = QueueDescriptor.newBuilder()

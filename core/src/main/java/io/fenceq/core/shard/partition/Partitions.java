@@ -119,7 +119,6 @@ public final class Partitions {
         } else if (partition.getPinCount() == 1
                 && partition.indexSequence <= storage.tenure.getConfirmedSequence()
                 && !partition.sharedDelay.hasOutdatedDelays
-                && !(partition.hasLimitedLeases() && partition.countTasks(TaskState.LEASED) > 0)
                 && !listener.isPartitionInDemand(partition)) {
             evicted.addPartition(partition);
             resident.evictPartition(partition);
@@ -134,7 +133,7 @@ public final class Partitions {
         listener.onPartitionRemoved(partition);
     }
 
-    /** Call when the shard opens, before any lease ends. No partition with limited leases has been evicted. */
+    /** Call when the shard opens, before any lease ends. */
     public void countLimitedLeases() {
         leaseLimits.open();
         for (QueuePartition partition : resident.getPartitions())

@@ -33,6 +33,7 @@ public final class RequestOperations {
         if (request.hasFinishLabelMigration()) return new LabelMigrationOperation(shard, call);
         if (request.hasEndedReplayId()) return new ReplayEndOperation(shard, call);
         if (request.hasSyncFeed() || request.hasReadFeed()) return new FeedOperation(shard, call);
+        if (request.hasListSharedLimits()) return new ListSharedLimitsOperation(shard, call);
         if (request.hasLeaseLimitNotice()) return new LeaseLimitNoticeOperation(shard, call);
         if (request.hasRequestPermits()) return new PermitOperation(shard, call);
         return switch (request.getRequest().getOperationCase()) {

@@ -16,6 +16,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * The young tasks of one shard that are each stored as one {@code CombinedTask} row, instead of the rows of the task, its body and
  * its indexes. An ordering key whose tasks are all combined needs no row either. A task can be combined from its creation through
  * its first lease. The next change after that, which is nearly always its completion, splits it into the ordinary rows. So do a
- * wait of a second, a scan that needs its index rows, and the next owner before it opens the shard. See journal/combined-rows.md.
+ * wait of a second, a scan whose page has its index row, and the next owner before it opens the shard. A shard keeps only one page
+ * of leases combined for longer than a second, which bounds the work of that owner. See journal/combined-rows.md.
  *
  * <p>Invariant: a combined task is pinned in memory with its body, its ordering key and its partition, and is in the window of each
  * of its indexes, so no read needs their rows. Whatever reads those tables without the row cache must ask this class.
@@ -36,8 +39,8 @@ public final class CombinedTasks {
     /** The time after which a task that awaits its first lease has its ordinary rows. */
     public static final long MAX_WAIT_MILLIS = 1_000;
 
-    /** The lease of a task that has waited writes its body again, which must cost less than the rows that it saves. */
-    private static final int MAX_UNLEASED_BODY_BYTES = 512;
+    /** A larger body has its ordinary row from the start, so that no split and no later lease writes it again. */
+    static final int MAX_INLINE_BODY_BYTES = 512;
 
     /** Bounds a takeover's delay. A saturated shard has leased several pages of tasks, and then needs the cheap rows most. */
     private static final int MAX_PAGE_COUNT = 8;
@@ -58,7 +61,11 @@ public final class CombinedTasks {
     public CombinedTasks(ShardStorage storage, Predicate<TaskRow> isPartitionConsumed) {
         this.storage = storage;
         this.isPartitionConsumed = isPartitionConsumed;
-        waitTimer = storage.context.timers.create(this::splitWaitingTasks);
+        waitTimer = storage.context.timers.create(this::splitOldTasks);
+    }
+
+    public int getMaxTaskCount() {
+        return MAX_PAGE_COUNT * storage.context.options.maxPageRows();
     }
 
     /** Call when {@code task} has been created and appended. Its state at the end of each commit decides whether it stays combined. */
@@ -67,14 +74,14 @@ public final class CombinedTasks {
         if (!task.isInIndexWindow
                 || !task.isNewInOpenCommit()
                 || task.record.bodyBytes > MAX_BODY_BYTES
-                || tasksBySlot.size() - freeSlots.size() >= MAX_PAGE_COUNT * storage.context.options.maxPageRows())
-            return;
+                || countTasks() >= getMaxTaskCount()) return;
         if (freeSlots.isEmpty()) {
             freeSlots.add(tasksBySlot.size());
             tasksBySlot.add(null);
         }
         task.combinedSlot = freeSlots.popInt();
         tasksBySlot.set(task.combinedSlot, task);
+        if (hasExcessTasks()) scheduleWaitCheck();
         task.combinedTasks = this;
         task.combinedPartition = partition;
         storage.rows.pin(task);
@@ -86,15 +93,29 @@ public final class CombinedTasks {
         storage.rows.pin(key);
     }
 
-    /** Splits each task that would have an index row from {@code fromKey} to before {@code toKey}. The caller is between two atomic changes. */
-    public void splitRange(byte[] fromKey, byte[] toKey) {
+    /**
+     * Splits the first {@code maxCount} tasks that would have an index row from {@code fromKey} to before {@code toKey}. The caller is
+     * between two atomic changes.
+     *
+     * @return the key of the first such row whose task stays combined, or null
+     */
+    public byte @Nullable [] splitRange(byte[] fromKey, byte[] toKey, int maxCount) {
         boolean hasStateRows =
                 fromKey[0] >= RowKeys.STATE_INDEX && fromKey[0] <= RowKeys.getStateTable(TaskState.LEASED);
-        if (!hasStateRows && fromKey[0] != RowKeys.SUCCESSOR) return;
-        splitTasks(task -> {
+        if (!hasStateRows && fromKey[0] != RowKeys.SUCCESSOR) return null;
+        NavigableMap<byte[], TaskRow> tasksByKey = new TreeMap<>(Arrays::compareUnsigned);
+        for (TaskRow task : tasksBySlot) {
+            if (task == null) continue;
             byte[] key = hasStateRows ? task.getStateKey() : task.getSuccessorKey();
-            return key != null && Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0;
-        });
+            if (key == null || Arrays.compareUnsigned(key, fromKey) < 0 || Arrays.compareUnsigned(key, toKey) >= 0)
+                continue;
+            tasksByKey.put(key, task);
+            if (tasksByKey.size() - 1 > maxCount) tasksByKey.pollLastEntry();
+        }
+        byte[] unsplitKey =
+                tasksByKey.size() > maxCount ? tasksByKey.pollLastEntry().getKey() : null;
+        tasksByKey.values().forEach(this::splitTask);
+        return unsplitKey;
     }
 
     /**
@@ -139,7 +160,7 @@ public final class CombinedTasks {
      * in memory until the store has the task's index rows.
      */
     void recordChange(TaskRow task) {
-        storage.tenure.requestCommit(task.record.bodyBytes);
+        storage.tenure.requestCommit(task.hasInlineBody() ? task.record.bodyBytes : 0);
         requireNonNull(task.combinedPartition).markChanged();
         if (task.combinedKey != null) task.combinedKey.markChanged();
     }
@@ -177,7 +198,7 @@ public final class CombinedTasks {
         boolean isInOneIndex =
                 task.getState() == TaskState.READY ? task.record.getRank() == 0 : task.record.isSuccessor;
         if (!isInOneIndex
-                || task.record.bodyBytes > MAX_UNLEASED_BODY_BYTES
+                || !task.hasInlineBody()
                 || !RecordCopies.isCopyable(task.record)
                 || !isPartitionConsumed.test(task)) return false;
         int byteCount = task.estimateBytes();
@@ -198,18 +219,30 @@ public final class CombinedTasks {
         waitTimer.scheduleWithin(MAX_WAIT_MILLIS * MILLISECOND / 2);
     }
 
-    private void splitWaitingTasks() {
-        splitTasks(task -> task.getState() != TaskState.LEASED && task.record.taskId < checkedTaskIdLimit);
-        checkedTaskIdLimit = storage.tenure.getTaskIdLimit();
-        if (unleasedCount > 0) scheduleWaitCheck();
+    private int countTasks() {
+        return tasksBySlot.size() - freeSlots.size();
     }
 
-    private void splitTasks(Predicate<TaskRow> isSelected) {
+    private boolean hasExcessTasks() {
+        return countTasks() > storage.context.options.maxPageRows();
+    }
+
+    private void splitOldTasks() {
         for (int slot = 0; slot < tasksBySlot.size(); slot++) {
             TaskRow task = tasksBySlot.get(slot);
-            if (task == null || !isSelected.test(task)) continue;
-            task.requireOwnRows();
-            storage.tenure.sealBatchIfFull();
+            if (task == null) continue;
+            boolean isOld = task.getState() == TaskState.LEASED
+                    ? hasExcessTasks()
+                            && storage.context.getNanos() - task.attemptStartNanos >= MAX_WAIT_MILLIS * MILLISECOND
+                    : task.record.taskId < checkedTaskIdLimit;
+            if (isOld) splitTask(task);
         }
+        checkedTaskIdLimit = storage.tenure.getTaskIdLimit();
+        if (unleasedCount > 0 || hasExcessTasks()) scheduleWaitCheck();
+    }
+
+    private void splitTask(TaskRow task) {
+        task.requireOwnRows();
+        storage.tenure.sealBatchIfFull();
     }
 }

@@ -30,6 +30,17 @@ public final class KeyRow extends DigestRow {
     /** The part of a page of successors that the row keeps, so that a drain scans once for that many tasks. */
     private static final int MAX_STORED_SUCCESSORS = 8;
 
+    /** What a combined task contributes to the row of its ordering key. */
+    public record Member(RowDigest taskRow, long taskId, boolean isSuccessor, int successorPriority) {
+        public static Member fromTask(CombinedTask task) {
+            return new Member(
+                    RowDigest.fromRowKey(task.getTaskRow()),
+                    task.getRecord().getTaskId(),
+                    task.getRecord().getIsSuccessor(),
+                    task.getRecord().getSuccessorPriority());
+        }
+    }
+
     // The fields of a KeyRecord. Only TaskLifecycle changes them.
     public @Nullable RowDigest currentTask;
     public long currentTaskId;
@@ -71,14 +82,14 @@ public final class KeyRow extends DigestRow {
     }
 
     /** Gives a key whose tasks are all stored as combined rows its own row. Does nothing if it has one. */
-    public void restoreFromTasks(List<CombinedTask> tasks) {
+    public void restoreFromTasks(List<Member> tasks) {
         if (isStored) return;
-        for (CombinedTask task : tasks) {
-            if (task.getRecord().getIsSuccessor()) {
-                addSuccessorCount(task.getRecord().getSuccessorPriority(), 1);
+        for (Member task : tasks) {
+            if (task.isSuccessor) {
+                addSuccessorCount(task.successorPriority, 1);
             } else {
-                currentTask = RowDigest.fromRowKey(task.getTaskRow());
-                currentTaskId = task.getRecord().getTaskId();
+                currentTask = task.taskRow;
+                currentTaskId = task.taskId;
             }
         }
         checkState(successorCount == tasks.size() - 1, "the key of digest=%s needs one current task", digest);

@@ -126,14 +126,15 @@ public final class TaskRow extends DigestRow {
     public static void splitStoredRow(ShardStorage storage, byte[] combinedKey, CombinedTask combined) {
         var task = new TaskRow(storage, RowDigest.fromRowKey(combined.getTaskRow()));
         task.record = new MutableTaskRecord(combined.getRecord());
-        task.body = combined.getBody().toByteArray();
+        if (combined.getBody().size() < task.record.bodyBytes) task.storedBodyKey = task.getBodyKey();
+        else task.body = combined.getBody().toByteArray();
         task.storedCombinedKey = combinedKey;
         // Only a lease is likely to be used before the indexes are read.
         task.isInIndexWindow = task.getState() == TaskState.LEASED;
         task.storedCombinedState = task.getState();
         storage.rows.addLoadedRow(task);
         task.markChanged();
-        storage.tenure.requestCommit(task.body.length);
+        storage.tenure.requestCommit(combined.getBody().size());
     }
 
     @Override
@@ -387,11 +388,19 @@ public final class TaskRow extends DigestRow {
         TaskRecords.writeRecord(record, value);
         value.endMessage(lengthOffset);
         storedBytes = value.size();
-        value.writeBytes(CombinedTask.BODY_FIELD_NUMBER, requireNonNull(body));
+        if (hasInlineBody()) value.writeBytes(CombinedTask.BODY_FIELD_NUMBER, requireNonNull(body));
         if (storedCombinedKey == null)
             storedCombinedKey = RowKeys.forPair(RowKeys.COMBINED_TASK, record.queueId, record.taskId);
         storedCombinedState = getState();
         storage.resources.rowEncoder.putValue(mutations, storedCombinedKey, Mutations.NEVER_EXPIRES);
+        if (hasInlineBody() || storedBodyKey != null) return;
+        storedBodyKey = requireNonNull(getBodyKey());
+        mutations.put(storedBodyKey, requireNonNull(body), Mutations.NEVER_EXPIRES);
+    }
+
+    /** Returns whether a combined row of this task includes the body, which each change then writes again. */
+    boolean hasInlineBody() {
+        return record.bodyBytes <= CombinedTasks.MAX_INLINE_BODY_BYTES;
     }
 
     private void putOrdinaryRows(Mutations.Builder mutations) {

@@ -1,0 +1,86 @@
+package io.fenceq.core.ratelimit;
+
+import static io.fenceq.core.common.Context.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.fenceq.core.common.Timers;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the shards that use each shared limit, so that a new {@link LeaseLedger} needs reports from only those. One request to each
+ * shard serves all limits that were set before it, and one round of them runs at a time.
+ *
+ * <p>Invariant: a shard that a round does not list for a limit had no lease under it, and reports each one that it starts later.
+ */
+public final class SharedLimitSurvey {
+    /** Far less than the time for which an unused ledger is stored, so no ledger is counted twice at one version with one result. */
+    private static final long RESULT_RETENTION_NANOS = 5 * SECOND;
+
+    private final ShardLeaseLimits catalog;
+    private final Timers.Timer expiryTimer;
+    private @Nullable Round finishedRound;
+    private boolean isRoundRunning;
+
+    SharedLimitSurvey(ShardLeaseLimits catalog) {
+        this.catalog = catalog;
+        expiryTimer = catalog.pools.context.timers.create(() -> finishedRound = null);
+    }
+
+    /** A collision only causes a needless report. */
+    static long hashName(String sharedName) {
+        return Hashing.farmHashFingerprint64().hashString(sharedName, UTF_8).asLong();
+    }
+
+    /** Returns the shards that must report to the limit's ledger, or null until a round has found them. */
+    public @Nullable BitSet findShards(String sharedName, long version) {
+        if (finishedRound != null && version < finishedRound.versionLimit)
+            return finishedRound.shardsByNameHash.getOrDefault(hashName(sharedName), new BitSet());
+        if (!isRoundRunning) new Round().start();
+        return null;
+    }
+
+    private final class Round {
+        /** The version of a shared limit is a task ID of the catalog's shard. */
+        final long versionLimit = catalog.tenure.getTaskIdLimit();
+
+        final Long2ObjectMap<BitSet> shardsByNameHash = new Long2ObjectOpenHashMap<>();
+        private int pendingShardCount;
+
+        void start() {
+            isRoundRunning = true;
+            int shardCount = catalog.pools.context.layout.getShardCount();
+            pendingShardCount = shardCount;
+            for (int shard = 0; shard < shardCount; shard++) requestLimits(shard);
+        }
+
+        private void requestLimits(int shard) {
+            if (!catalog.isOpen()) return;
+            catalog.pools.getSource().listSharedLimits(shard, nameHashes -> {
+                if (nameHashes.isEmpty()) {
+                    catalog.pools
+                            .context
+                            .timers
+                            .create(() -> requestLimits(shard))
+                            .scheduleWithin(PermitPool.FAILURE_RETRY_DELAY_NANOS);
+                    return;
+                }
+                for (long nameHash : nameHashes.get())
+                    shardsByNameHash
+                            .computeIfAbsent(nameHash, unused -> new BitSet())
+                            .set(shard);
+                if (--pendingShardCount == 0) finish();
+            });
+        }
+
+        private void finish() {
+            isRoundRunning = false;
+            finishedRound = this;
+            expiryTimer.cancel();
+            expiryTimer.scheduleWithin(RESULT_RETENTION_NANOS);
+        }
+    }
+}

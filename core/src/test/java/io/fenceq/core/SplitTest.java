@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.monitoring.HotPartition;
 import io.fenceq.protocol.Partitioning;
@@ -18,6 +20,7 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -51,6 +54,31 @@ class SplitTest {
                 new Principal("operator", "ID", Set.of(Action.ADMINISTER), List.of("payments", "charges", "ref*")));
         splitGroup(2);
         assertEquals(60_000, broker.call(feedUpdate).getUpdateGroup().getEventRetentionMillis());
+    }
+
+    @Test
+    void splitGroupsOfAShardShareOneSummary() {
+        int groupCount = 3 * SingleBroker.SHARD_COUNT;
+        for (int group = 0; group < groupCount; group++) {
+            broker.call("create_queue {queue: 'queue-%d' ordering_group: 'group-%d'}".formatted(group, group));
+            broker.call("update_group {group: 'group-%d' partition_count: %d}".formatted(group, PARTITION_COUNT));
+        }
+        long previousReferralCount = 0;
+        for (int round = 0; round < 20; round++) {
+            previousReferralCount = countReferrals();
+            for (int group = 0; group < groupCount; group++)
+                broker.enqueueTasks("queue-" + group, findKey(3), "t" + round);
+            broker.drainTasks();
+            broker.advanceMillis(300);
+        }
+
+        assertTrue(countReferrals() - previousReferralCount <= groupCount / 4);
+        Set<ByteString> summaryKeys = new HashSet<>();
+        broker.convertSnapshot((key, value) -> {
+            if (key[0] == RowKeys.KEY_SUMMARY) summaryKeys.add(ByteString.copyFrom(key));
+            return value;
+        });
+        assertEquals(1, summaryKeys.size());
     }
 
     @Test

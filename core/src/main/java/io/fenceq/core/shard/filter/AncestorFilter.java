@@ -11,6 +11,9 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.proto.KeySummary;
 import io.fenceq.store.ReadResult;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -20,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shows, without a request, that an ancestor partition would pass an enqueue on and know nothing of it. It consists of the
- * ancestor's {@link KeySummary}, and of the streams of its {@link RetiredKeyLog} that the summary names. The partitions of one
- * owner share it.
+ * ancestor's {@link KeySummary}, and of the streams of its {@link RetiredKeyLog} that the summary names. It covers all split
+ * groups of the ancestor's shard, and the partitions of one owner share it.
  *
  * <p>A summary of any age is safe. An ancestor creates no row for a key that it did not have at the summary, so that key's rows were
  * all retired by then, or belong to tasks without an ordering key, which the summary lists. An old summary only sends more
@@ -33,37 +36,49 @@ public final class AncestorFilter {
     /** About 200,000 hashes, for several milliseconds of the owner. The enqueues that go to the ancestor meanwhile slow each further round trip. */
     private static final int MAX_PAGE_SEGMENTS = 200;
 
+    private static final int HEAP_BYTES_PER_GROUP = 48;
+
     private final Context context;
     private final ForeignShardReader reader;
     private final FilterBudget budget;
+    private final SummaryPacer pacer;
     private final int shard;
-    private final long groupId;
     private final Timers.Timer idleTimer;
-    private SummarySchedule schedule = new SummarySchedule(MIN_LOAD_INTERVAL_NANOS);
-    private int knownPartitionCount;
+    private final SummarySchedule schedule = new SummarySchedule(MIN_LOAD_INTERVAL_NANOS);
+    private final Long2IntMap requestedPartitionCountsByGroupId = new Long2IntOpenHashMap();
+    private Long2IntMap partitionCountsByGroupId = Long2IntMaps.EMPTY_MAP;
+
+    /** What {@link #summary} takes of the budget. */
+    private long summaryBytes;
+
     private boolean isLoading;
     private boolean isUsed;
 
-    /** Has no filters. The default instance holds for no partition. */
+    /** Has no filters and no groups. */
     private KeySummary summary = KeySummary.getDefaultInstance();
 
     private List<BloomFilter> unretiredRows = List.of();
     /** Has the streams before the log limit of {@link #summary}. Null if all of them have expired. */
     private @Nullable BloomFilter retiredRows;
 
-    AncestorFilter(Context context, ForeignShardReader reader, FilterBudget budget, int shard, long groupId) {
+    AncestorFilter(Context context, ForeignShardReader reader, FilterBudget budget, SummaryPacer pacer, int shard) {
         this.context = context;
         this.reader = reader;
         this.budget = budget;
         this.shard = shard;
-        this.groupId = groupId;
+        this.pacer = pacer;
         idleTimer = context.timers.create(this::releaseIfIdle);
     }
 
+    /** No group has the ID 0. */
+    public static byte[] createSummaryKey() {
+        return RowKeys.forGroup(RowKeys.KEY_SUMMARY, 0);
+    }
+
     /** The other queries are meaningful only if this returns true. */
-    public boolean coversPartition(int partition) {
+    public boolean coversPartition(long groupId, int partition) {
         isUsed = true;
-        return partition < summary.getPartitionCount();
+        return partition < partitionCountsByGroupId.get(groupId);
     }
 
     public boolean mayHaveKey(RowDigest digest) {
@@ -83,15 +98,20 @@ public final class AncestorFilter {
     }
 
     /** Call when a request must visit the ancestor, which a later summary might have excluded. */
-    public void loadIfDue(int partitionCount) {
-        if (partitionCount > knownPartitionCount) schedule = new SummarySchedule(MIN_LOAD_INTERVAL_NANOS);
-        knownPartitionCount = Math.max(knownPartitionCount, partitionCount);
-        if (isLoading || !schedule.isDue(context.getNanos())) return;
+    public void loadIfDue(long groupId, int partitionCount) {
+        if (partitionCount > requestedPartitionCountsByGroupId.get(groupId)) {
+            requestedPartitionCountsByGroupId.put(groupId, partitionCount);
+            schedule.restart();
+        }
+        if (isLoading || !schedule.isDue(context.getNanos()) || !pacer.hasCapacity(context.getNanos())) return;
         isLoading = true;
-        reader.readRows(shard, List.of(RowKeys.forGroup(RowKeys.KEY_SUMMARY, groupId)), result -> {
+        pacer.beginTransfer();
+        reader.readRows(shard, List.of(createSummaryKey()), result -> {
             byte[] value = result.values().get(0);
-            if (value == null) endLoad();
-            else listStreams(RowValues.parseValue(KeySummary.parser(), value));
+            pacer.endTransfer(context.getNanos(), value == null ? 0 : value.length);
+            KeySummary next = value == null ? null : RowValues.parseValue(KeySummary.parser(), value);
+            if (next != null && budget.tryReserveBytes(estimateBytes(next))) listStreams(next);
+            else endLoad();
         });
     }
 
@@ -133,6 +153,7 @@ public final class AncestorFilter {
                         preferredBytes * RetiredKeyFilter.MIN_BITS_PER_KEY / RetiredKeyFilter.PREFERRED_BITS_PER_KEY)) {
             allocateChunks(next, budget.createFilter(byteCount), streams);
         } else {
+            budget.releaseBytes(estimateBytes(next));
             endLoad();
         }
     }
@@ -167,7 +188,16 @@ public final class AncestorFilter {
         retiredRows = nextRetiredRows;
         unretiredRows =
                 next.getFiltersList().stream().map(BloomFilter::decodeWords).toList();
-        summary = next.toBuilder().clearFilters().build();
+        partitionCountsByGroupId = new Long2IntOpenHashMap(next.getGroupsCount());
+        for (KeySummary.Coverage group : next.getGroupsList())
+            partitionCountsByGroupId.put(group.getGroupId(), group.getPartitionCount());
+        budget.releaseBytes(summaryBytes);
+        summaryBytes = estimateBytes(next);
+        summary = next.toBuilder().clearFilters().clearGroups().build();
+    }
+
+    private static long estimateBytes(KeySummary summary) {
+        return summary.getSerializedSize() + (long) HEAP_BYTES_PER_GROUP * summary.getGroupsCount();
     }
 
     private void endLoad() {
@@ -181,7 +211,7 @@ public final class AncestorFilter {
             idleTimer.scheduleWithin(IDLE_TIMEOUT_NANOS);
         } else {
             replaceSummary(KeySummary.getDefaultInstance(), null);
-            schedule = new SummarySchedule(MIN_LOAD_INTERVAL_NANOS);
+            requestedPartitionCountsByGroupId.clear();
         }
     }
 

@@ -6,11 +6,15 @@ import io.fenceq.core.lease.StorePipelines;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The filters that one owner has of ancestor partitions, whoever owns those. */
+/** The filters that one owner has of the shards of ancestor partitions, whoever owns those. */
 public final class AncestorFilters {
     /** A shard that has lost commits may have lost the ancestor's summary too, so it shares no earlier filter. */
-    private record Ancestor(int shard, long groupId, long historyId) {}
+    private record Ancestor(int shard, long historyId) {}
 
+    /** For the summaries of this owner's shards. */
+    public final SummaryPacer writePacer = new SummaryPacer();
+
+    private final SummaryPacer readPacer = new SummaryPacer();
     private final Context context;
     private final ForeignShardReader reader;
     private final FilterBudget budget;
@@ -23,9 +27,9 @@ public final class AncestorFilters {
     }
 
     /** {@code historyId} is that of the shard which will use the filter. */
-    public AncestorFilter getFilter(int ancestorShard, long groupId, long historyId) {
+    public AncestorFilter getFilter(int ancestorShard, long historyId) {
         return filtersByAncestor.computeIfAbsent(
-                new Ancestor(ancestorShard, groupId, historyId),
-                key -> new AncestorFilter(context, reader, budget, ancestorShard, groupId));
+                new Ancestor(ancestorShard, historyId),
+                key -> new AncestorFilter(context, reader, budget, readPacer, ancestorShard));
     }
 }

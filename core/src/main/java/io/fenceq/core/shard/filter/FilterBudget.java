@@ -30,6 +30,17 @@ public final class FilterBudget {
         return filter;
     }
 
+    /** For filters that are decoded instead of created. Returns false if the budget has no room. */
+    boolean tryReserveBytes(long byteCount) {
+        if (byteCount > getAvailableBytes()) return false;
+        usedBytes += byteCount;
+        return true;
+    }
+
+    void releaseBytes(long byteCount) {
+        usedBytes -= byteCount;
+    }
+
     void releaseFilter(@Nullable BloomFilter filter) {
         if (filter != null) usedBytes -= filter.getByteCount();
     }

@@ -13,7 +13,8 @@ public final class SummarySchedule {
 
     private final long minIntervalNanos;
     private long firstNanos;
-    private long nextNanos;
+    private long lastNanos;
+    private long nextNanos = Long.MIN_VALUE;
     private boolean isStarted;
 
     public SummarySchedule(long minIntervalNanos) {
@@ -21,12 +22,19 @@ public final class SummarySchedule {
     }
 
     public boolean isDue(long nowNanos) {
-        return !isStarted || nowNanos >= nextNanos;
+        return nowNanos >= nextNanos;
+    }
+
+    /** Returns to the shortest interval, for a further split. */
+    public void restart() {
+        if (isStarted) nextNanos = lastNanos + minIntervalNanos;
+        isStarted = false;
     }
 
     public void recordUse(long nowNanos) {
         if (!isStarted) firstNanos = nowNanos;
         isStarted = true;
+        lastNanos = nowNanos;
         nextNanos =
                 nowNanos + Longs.constrainToRange((nowNanos - firstNanos) / 4, minIntervalNanos, MAX_INTERVAL_NANOS);
     }

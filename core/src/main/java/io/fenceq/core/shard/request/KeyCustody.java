@@ -75,10 +75,10 @@ final class KeyCustody {
         List<AncestorFilter> filters = shard.splits.getAncestorFilters(group);
         for (int index = 0; index < filters.size(); index++) {
             AncestorFilter filter = filters.get(index);
-            if (!filter.coversPartition(partition) || mayHaveRows.test(filter)) {
+            if (!filter.coversPartition(group.getGroupId(), partition) || mayHaveRows.test(filter)) {
                 shard.context.metrics.increment(Counter.ANCESTOR_REFERRALS);
                 if (group.getHasFilteredKeys())
-                    filters.forEach(ancestor -> ancestor.loadIfDue(group.getPartitionCount()));
+                    filters.forEach(ancestor -> ancestor.loadIfDue(group.getGroupId(), group.getPartitionCount()));
                 operation.replyNow(ShardResponse.newBuilder()
                         .setRejection(Rejection.ANCESTORS_FIRST)
                         .setPassage(Passage.newBuilder().setHasMoved(hasMoved))

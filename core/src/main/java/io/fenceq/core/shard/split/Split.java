@@ -1,25 +1,20 @@
 package io.fenceq.core.shard.split;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.GroupRecord;
-import io.fenceq.core.proto.KeySummary;
 import io.fenceq.core.proto.SplitRecord;
 import io.fenceq.core.proto.StreamPosition;
-import io.fenceq.core.shard.filter.SummarySchedule;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a key that {@link #isReleased} and has no row never gets one again, and none of its tasks is created here.
  */
 public final class Split {
-    private static final long MIN_SUMMARY_INTERVAL_NANOS = 200 * MILLISECOND;
-    /** A partition that finds no summary sends requests here, and so causes the next. */
-    private static final long SUMMARY_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
-
     public final GroupRecord group;
 
     /** The ordering keys that this tenure is looking up in the later partitions. */
@@ -44,10 +35,11 @@ public final class Split {
     private final Splits splits;
     private final ShardStorage storage;
     private final int partition;
-    private final SummarySchedule summarySchedule = new SummarySchedule(MIN_SUMMARY_INTERVAL_NANOS);
-    private int reservedPartitionCount;
-    private @Nullable StreamPosition logLimit;
-    private boolean isSummaryRequested;
+    int reservedPartitionCount;
+
+    /** The log has the hashes of all leaving keys before this position. Null if it is unknown. */
+    @Nullable
+    StreamPosition logLimit;
 
     Split(Splits splits, ShardStorage storage, SplitRecord record) {
         this.splits = splits;
@@ -82,8 +74,8 @@ public final class Split {
     /** Each scheduled and dead-lettered task has been passed to {@link #updateReservation} since the split. */
     public void finishReservations() {
         reservedPartitionCount = group.getPartitionCount();
-        isSummaryRequested = true;
         splits.markChanged(this);
+        splits.summaries.restartSchedule();
     }
 
     /** Returns whether the task's ordering key, or its task key if it has none, belongs to a later partition. */
@@ -139,37 +131,15 @@ public final class Split {
 
     /** A request is being passed on, which a later summary might avoid. */
     public void requestSummaryIfDue() {
-        if (!summarySchedule.isDue(storage.context.getNanos())) return;
-        isSummaryRequested = true;
-        splits.markChanged(this);
+        splits.summaries.requestSummaryIfDue();
     }
 
     void encodeChanges(Mutations.Builder mutations) {
-        if (isSummaryRequested) putSummary(mutations);
         var record = SplitRecord.newBuilder().setGroup(group).setReservedPartitionCount(reservedPartitionCount);
         if (logLimit != null) record.setLogLimit(logLimit);
         mutations.put(
                 RowKeys.forGroup(RowKeys.SPLIT, group.getGroupId()),
                 record.build().toByteArray(),
                 Mutations.NEVER_EXPIRES);
-    }
-
-    private void putSummary(Mutations.Builder mutations) {
-        isSummaryRequested = false;
-        summarySchedule.recordUse(storage.context.getNanos());
-        List<ByteString> filters = group.getHasFilteredKeys() ? storage.filters.summarizeUnretiredRows() : null;
-        if (filters == null) return;
-        if (logLimit == null) logLimit = storage.filters.closeLogStreams();
-        long nowMillis = storage.tenure.getShardTimeMillis();
-        var summary = KeySummary.newBuilder()
-                .setPartitionCount(reservedPartitionCount)
-                .addAllFilters(filters)
-                .setLogLimit(logLimit)
-                .setShardTimeMillis(nowMillis)
-                .setTaskIdFloor(storage.tenure.getTaskIdLimit());
-        mutations.put(
-                RowKeys.forGroup(RowKeys.KEY_SUMMARY, group.getGroupId()),
-                summary.build().toByteArray(),
-                nowMillis + SUMMARY_RETENTION_MILLIS);
     }
 }

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The splits of the groups that have a partition in one shard. All are in memory, and most shards have none. */
 public final class Splits {
+    final SummaryWriter summaries;
+
     private final ShardStorage storage;
     private final AncestorFilters ancestorFilters;
     private final Long2ObjectMap<Split> splitsByGroupId = new Long2ObjectLinkedOpenHashMap<>();
@@ -37,6 +39,7 @@ public final class Splits {
     public Splits(ShardStorage storage, AncestorFilters ancestorFilters) {
         this.storage = storage;
         this.ancestorFilters = ancestorFilters;
+        summaries = new SummaryWriter(storage, ancestorFilters.writePacer);
     }
 
     public void loadRow(ReadResult.Row row) {
@@ -80,7 +83,7 @@ public final class Splits {
         List<AncestorFilter> filters = filtersByGroupId.get(group.getGroupId());
         if (filters == null) {
             filters = listAncestorShards(group).stream()
-                    .map(shard -> ancestorFilters.getFilter(shard, group.getGroupId(), storage.historyId))
+                    .map(shard -> ancestorFilters.getFilter(shard, storage.historyId))
                     .toList();
             filtersByGroupId.put(group.getGroupId(), filters);
         }
@@ -112,6 +115,7 @@ public final class Splits {
                     RowKeys.forGroup(RowKeys.GROUP_DEDUPLICATION, unwrittenGroupIds.popLong()),
                     new byte[0],
                     Mutations.NEVER_EXPIRES);
+        summaries.encodeChanges(mutations, splitsByGroupId.values(), changedSplits);
         if (changedSplits.isEmpty()) return;
         for (Split split : changedSplits) split.encodeChanges(mutations);
         changedSplits.clear();

@@ -84,6 +84,7 @@ final class SingleBroker implements Clock {
     private AuditListener auditListener = (caller, request, response) -> {};
     private Principal principal = Principal.ANONYMOUS;
     private boolean isSpaceLow;
+    private boolean isSpaceCritical;
     private boolean areReadsFailing;
     private boolean areWritesFailing;
     private boolean holdsNextScan;
@@ -202,6 +203,10 @@ final class SingleBroker implements Clock {
 
     void setSpaceLow(boolean isSpaceLow) {
         this.isSpaceLow = isSpaceLow;
+    }
+
+    void setSpaceCritical(boolean isSpaceCritical) {
+        this.isSpaceCritical = isSpaceCritical;
     }
 
     void setReadsFailing(boolean areReadsFailing) {
@@ -445,7 +450,8 @@ final class SingleBroker implements Clock {
         storeCallbacks = new ArrayDeque<>();
         Store connection = cluster.connect(storeCallbacks::add);
         store = Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
-            if (method.getName().equals("isSpaceLow")) return isSpaceLow;
+            if (method.getName().equals("isSpaceLow")) return isSpaceLow || isSpaceCritical;
+            if (method.getName().equals("isSpaceCritical")) return isSpaceCritical;
             if (method.getName().equals("getWallMillis"))
                 return WALL_ORIGIN_MILLIS + storeWallOffsetMillis + nowNanos / MILLISECOND;
             if (method.getName().equals("sendHeartbeat") && !peerMembers.isEmpty()) {

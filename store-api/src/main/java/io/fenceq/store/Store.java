@@ -45,6 +45,11 @@ public interface Store extends AutoCloseable {
     /** Returns whether {@code group} last reported a nearly full disk. It still accepts writes. */
     boolean isSpaceLow(int group);
 
+    /** Returns whether the space of {@code group} is so low that it is left only for writes which free space. */
+    default boolean isSpaceCritical(int group) {
+        return false;
+    }
+
     /** Returns false if the store has reported that it can confirm no write, although it may answer heartbeats. */
     default boolean isWritable() {
         return true;

@@ -55,6 +55,11 @@ final class CoreStore implements Store {
     }
 
     @Override
+    public boolean isSpaceCritical(int group) {
+        return store.isSpaceCritical(group);
+    }
+
+    @Override
     public boolean isWritable() {
         return store.isWritable();
     }

@@ -124,6 +124,10 @@ public final class StorePipelines {
         return store.isSpaceLow(group);
     }
 
+    boolean isSpaceCritical(int group) {
+        return store.isSpaceCritical(group);
+    }
+
     void reportSkippedRead(Tenure tenure, byte[] key) {
         store.onReadSkipped(tenure.getLocation().slot(), tenure.getTenureEpoch(), key);
     }

@@ -214,6 +214,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         return pipelines.isSpaceLow(location.group());
     }
 
+    /** See {@link Store#isSpaceCritical}. */
+    public boolean isStoreSpaceCritical() {
+        return pipelines.isSpaceCritical(location.group());
+    }
+
     /** Returns the {@link Context#getNanos} at which shard time reaches {@code shardTimeMillis}. */
     public long toBrokerNanos(long shardTimeMillis) {
         return shardTimeMillis * MILLISECOND - shardTimeOffsetNanos;

@@ -20,6 +20,9 @@ public final class CoreMetrics {
         EXPIRED_LEASES("fenceq_expired_leases_total", "Task leases that expired."),
         STALE_RECEIPTS("fenceq_stale_receipts_total", "Requests rejected for a stale attempt or epoch."),
         OVERLOADED_REQUESTS("fenceq_overloaded_requests_total", "Requests refused with OVERLOADED."),
+        DISK_DEFERRED_LEASES(
+                "fenceq_disk_deferred_leases_total",
+                "Checks that deferred a lease because it would add data to a nearly full disk."),
         DELAYED_ENQUEUES("fenceq_delayed_enqueues_total", "Enqueues that waited for admission at their owner."),
         SHARD_COMMITS("fenceq_shard_commits_total", "Commits that shards have started, without resends."),
         STORE_WRITES("fenceq_store_writes_total", "Write requests sent to the store."),

@@ -73,7 +73,7 @@ public final class Shard {
         combinedTasks = new CombinedTasks(storage, task -> getPartition(task).countTasks(TaskState.LEASED) > 0);
         dataLoss = new DataLossRow(storage);
         splits = new Splits(storage, resources.ancestorFilters);
-        partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
+        partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener, this::hasFeed);
         operations = new OperationScheduler(
                 storage, partitions, combinedTasks, resources.getOperationMemory(location.group()));
         feeds = new Feeds(storage, partitions);
@@ -199,6 +199,10 @@ public final class Shard {
 
     public boolean isClosed() {
         return isClosed;
+    }
+
+    private boolean hasFeed(QueuePartition partition) {
+        return feeds.isEnabled(partition.getDescriptor().getGroup());
     }
 
     private boolean hasTasks(TaskState state) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
+import io.fenceq.store.raft.rpc.SpaceLevel;
 import io.fenceq.transport.DurableFiles;
 import java.io.File;
 import java.io.IOException;
@@ -19,6 +20,9 @@ final class DataDirectory implements AutoCloseable {
     private static final long BASE_RESERVE_BYTES = 2L << 30;
 
     private static final double BASE_RESERVE_FRACTION = 0.1;
+
+    /** The part of the base reserve that writes which add data may not use. */
+    private static final double CRITICAL_BASE_FRACTION = 0.75;
 
     /** What the running compactions write before they delete their inputs. It is never more than all rows. */
     private static final long MAX_COMPACTION_BYTES = 4L << 30;
@@ -75,13 +79,13 @@ final class DataDirectory implements AutoCloseable {
                 Math.max(0, Math.min(freeBytes, quotaBytes - usedBytes)), Math.min(totalBytes, quotaBytes));
     }
 
-    /** Returns whether the free space is only enough to drain a backlog in table files of {@code rowBytes}. */
-    boolean isSpaceLow(long rowBytes) {
+    /** Compares the free space with what draining a backlog in table files of {@code rowBytes} takes. */
+    SpaceLevel getSpaceLevel(long rowBytes) {
         DiskSpace space = getDiskSpace();
-        return space.freeBytes()
-                < Math.min(BASE_RESERVE_BYTES, BASE_RESERVE_FRACTION * space.totalBytes())
-                        + Math.min(MAX_COMPACTION_BYTES, rowBytes)
-                        + DRAIN_RESERVE_FRACTION * rowBytes;
+        double baseBytes = Math.min(BASE_RESERVE_BYTES, BASE_RESERVE_FRACTION * space.totalBytes());
+        long spareBytes = space.freeBytes() - Math.min(MAX_COMPACTION_BYTES, rowBytes);
+        if (spareBytes < CRITICAL_BASE_FRACTION * baseBytes) return SpaceLevel.CRITICAL;
+        return spareBytes < baseBytes + DRAIN_RESERVE_FRACTION * rowBytes ? SpaceLevel.LOW : SpaceLevel.SUFFICIENT;
     }
 
     @Override

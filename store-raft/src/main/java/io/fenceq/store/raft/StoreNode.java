@@ -16,6 +16,7 @@ import io.fenceq.store.raft.consensus.host.ConsensusHost;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.raft.rpc.SpaceLevel;
 import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
@@ -426,8 +427,8 @@ public final class StoreNode implements AutoCloseable {
         }
 
         @Override
-        public boolean isSpaceLow() {
-            return directory.isSpaceLow(states.stream()
+        public SpaceLevel getSpaceLevel() {
+            return directory.getSpaceLevel(states.stream()
                     .mapToLong(GroupStateMachine::getTableFileBytes)
                     .sum());
         }

@@ -72,6 +72,14 @@ public final class Feeds {
         return feed;
     }
 
+    /** Returns whether the tasks of {@code group} write events. */
+    public boolean isEnabled(GroupRecord group) {
+        Feed feed = feedsByGroupId.isEmpty() ? null : feedsByGroupId.get(group.getGroupId());
+        return feed != null && feed.settings.getVersion() >= group.getFeed().getVersion()
+                ? feed.getId() != 0
+                : group.getFeed().getFeedId() != 0;
+    }
+
     /** Ends the waits of the group's readers, which must also watch its new partitions. */
     public void wakeReaders(long groupId) {
         Feed feed = feedsByGroupId.get(groupId);

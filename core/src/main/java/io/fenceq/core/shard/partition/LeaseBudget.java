@@ -41,7 +41,7 @@ public final class LeaseBudget {
 
     /** Returns whether {@code partition} may lease a task. If not, it reports its ready tasks once it may. */
     boolean admitLease(QueuePartition partition) {
-        if (hasCapacity(partition.getQueueId())) return true;
+        if (hasCapacity(partition.getQueueId()) && partition.partitions.diskReserve.admitLease(partition)) return true;
         waitingPartitionsByQueueId.put(partition.getQueueId(), partition);
         checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
         return false;

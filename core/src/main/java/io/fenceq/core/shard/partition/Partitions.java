@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions of one shard that are in memory: the {@link ResidentPartitions}, and those that operations require. */
@@ -29,6 +30,7 @@ public final class Partitions {
     public final MoveTracker moveTracker = new MoveTracker();
     public final EvictedPartitions evicted;
     public final ShardLeaseLimits leaseLimits;
+    public final DiskReserve diskReserve;
     final ShardStorage storage;
     final PartitionResources resources;
     final PartitionOperations operations;
@@ -41,7 +43,8 @@ public final class Partitions {
             ShardStorage storage,
             PartitionResources resources,
             PartitionOperations operations,
-            PartitionListener listener) {
+            PartitionListener listener,
+            Predicate<QueuePartition> hasFeed) {
         this.storage = storage;
         this.resources = resources;
         this.operations = operations;
@@ -49,6 +52,7 @@ public final class Partitions {
         idleRecords = new IdlePartitionCache(resources);
         resident = new ResidentPartitions(storage, operations, resources.partitionBudget);
         leaseLimits = new ShardLeaseLimits(resources.permitPools, storage.tenure);
+        diskReserve = new DiskReserve(storage, hasFeed);
         evicted = new EvictedPartitions(this, resources.evictedQueues, storage.getShardId());
     }
 

@@ -40,6 +40,9 @@ final class ReceiptOperation extends RequestOperation {
     /** Bounds the task's record, which has an entry for each step. */
     private static final int MAX_STEPS = 100;
 
+    /** What a next step may add to a disk whose space is critical. The largest result adds as much. */
+    private static final int MAX_STEP_GROWTH_BYTES = 4 << 10;
+
     private static final String ISSUED_BEFORE_LOSS = "was issued before the store was restored or recovered";
 
     /** Stands for a completion that was decoded in place. */
@@ -194,10 +197,20 @@ final class ReceiptOperation extends RequestOperation {
         } else if (!openPartition(target) || target.getDescriptor().getGroup().getGroupId() != group.getGroupId()) {
             // After a commit, because a later owner may have applied an earlier copy of the request.
             replyAfterCommit(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.PARTITION_OUTDATED));
-        } else {
+        } else if (checkDiskSpace(task, step.getSerializedSize())) {
             shard.lifecycle.continueTask(this, task, target, step, call.callId);
             if (!isWaiting()) replyWithOutcome(false);
         }
+    }
+
+    /** Fails the operation, and returns false, if the disk has no room for a next step of {@code stepBytes}. */
+    private boolean checkDiskSpace(TaskRow task, int stepBytes) {
+        shard.partitions.diskReserve.recordOutcome(task.record.queueId, task.record.bodyBytes, stepBytes);
+        if (stepBytes <= task.record.bodyBytes + MAX_STEP_GROWTH_BYTES || !shard.tenure.isStoreSpaceCritical())
+            return true;
+        shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
+        failAfterCommit(ErrorCode.OVERLOADED, "the store's disk is too full for a nextStep of " + stepBytes + " bytes");
+        return false;
     }
 
     private Outcome getRequestedOutcome() {
@@ -212,7 +225,13 @@ final class ReceiptOperation extends RequestOperation {
     private void endAttempt(TaskRow task) {
         ReleaseTaskRequest release = clientRequest.getReleaseTask();
         switch (getRequestedOutcome()) {
-            case COMPLETED -> shard.lifecycle.completeAttempt(this, task, findResult());
+            case COMPLETED -> {
+                ByteString result = findResult();
+                if (result != null)
+                    shard.partitions.diskReserve.recordOutcome(
+                            task.record.queueId, task.record.bodyBytes, result.size());
+                shard.lifecycle.completeAttempt(this, task, result);
+            }
             case FAILED -> {
                 FailTaskRequest failure = clientRequest.getFailTask();
                 if (failure.hasMovedToQueue()) shard.lifecycle.finishMovedTask(this, task, failure.getMovedToQueue());

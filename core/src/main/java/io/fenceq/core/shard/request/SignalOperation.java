@@ -2,6 +2,7 @@ package io.fenceq.core.shard.request;
 
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.format.SignalRecords;
+import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.ReceivedSignal;
 import io.fenceq.core.proto.TaskSignals;
 import io.fenceq.core.shard.Shard;
@@ -42,6 +43,10 @@ final class SignalOperation extends TaskKeyOperation {
             failAfterCommit(
                     ErrorCode.TASK_STATE_CONFLICT,
                     "taskKey=" + taskKey + " is " + task.getState() + ", so no step can receive the signal");
+        } else if (shard.tenure.isStoreSpaceCritical()) {
+            shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
+            failAfterCommit(
+                    ErrorCode.OVERLOADED, "the store's disk is too full for the signal name=" + signal.getName());
         } else if (checkLimits(SignalRecords.listReceived(signals))) {
             var received = ReceivedSignal.newBuilder()
                     .setName(signal.getName())

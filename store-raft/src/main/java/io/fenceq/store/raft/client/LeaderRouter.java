@@ -15,6 +15,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,12 +99,12 @@ final class LeaderRouter {
     }
 
     /** One full follower does not stop a group, but a full leader or majority soon will. */
-    boolean isSpaceLow(int group) {
+    boolean lacksSpace(int group, Predicate<NodeConnection> isFull) {
         NodeConnection leader = getLeader(group);
-        if (leader != null && leader.isSpaceLow()) return true;
-        int lowSpaceCount = 0;
-        for (NodeConnection node : nodeByEndpoint.values()) lowSpaceCount += node.isSpaceLow() ? 1 : 0;
-        return 2 * lowSpaceCount > nodeByEndpoint.size();
+        if (leader != null && isFull.test(leader)) return true;
+        int fullCount = 0;
+        for (NodeConnection node : nodeByEndpoint.values()) fullCount += isFull.test(node) ? 1 : 0;
+        return 2 * fullCount > nodeByEndpoint.size();
     }
 
     long getMaxWallMillis() {

@@ -136,6 +136,10 @@ final class NodeConnection implements ConnectionListener {
         return state != null && state.isSpaceLow();
     }
 
+    boolean isSpaceCritical() {
+        return state != null && state.isSpaceCritical();
+    }
+
     boolean isRecoveryLocked() {
         return state != null && state.isRecoveryLocked();
     }

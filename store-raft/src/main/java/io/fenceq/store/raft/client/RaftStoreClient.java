@@ -159,7 +159,12 @@ public final class RaftStoreClient implements Store {
 
     @Override
     public boolean isSpaceLow(int group) {
-        return router.isSpaceLow(group);
+        return router.lacksSpace(group, NodeConnection::isSpaceLow);
+    }
+
+    @Override
+    public boolean isSpaceCritical(int group) {
+        return router.lacksSpace(group, NodeConnection::isSpaceCritical);
     }
 
     @Override

@@ -191,6 +191,12 @@ final class ShardedStore implements Store {
         return client != null && client.isSpaceLow(group % groupsPerSet);
     }
 
+    @Override
+    public boolean isSpaceCritical(int group) {
+        RaftStoreClient client = clientsBySetIndex[group / groupsPerSet];
+        return client != null && client.isSpaceCritical(group % groupsPerSet);
+    }
+
     /** One set's recovery must not take the brokers out of service for the shards of the others. */
     @Override
     public boolean isWritable() {

@@ -19,6 +19,7 @@ import java.util.List;
 public record NodeState(
         List<Long> leaderTermByGroup,
         boolean isSpaceLow,
+        boolean isSpaceCritical,
         boolean isRecoveryLocked,
         List<Endpoint> replicas,
         List<Integer> preferredGroups,
@@ -30,6 +31,7 @@ public record NodeState(
     public ByteBuf encode(ByteBuf output) {
         Lists.writeList(output, leaderTermByGroup, output::writeLong)
                 .writeBoolean(isSpaceLow)
+                .writeBoolean(isSpaceCritical)
                 .writeBoolean(isRecoveryLocked);
         Lists.writeEndpoints(output, replicas);
         Frames.writeString(Lists.writeList(output, preferredGroups, output::writeInt), zone);
@@ -40,6 +42,7 @@ public record NodeState(
     public static NodeState decode(ByteBuf input) {
         return new NodeState(
                 Lists.readList(input, input::readLong),
+                input.readBoolean(),
                 input.readBoolean(),
                 input.readBoolean(),
                 Lists.readEndpoints(input),

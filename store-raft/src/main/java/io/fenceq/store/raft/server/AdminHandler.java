@@ -125,7 +125,7 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
         return new NodeStatus(
                 host.getNodeName(),
                 host.getClusterId(),
-                host.isSpaceLow(),
+                host.getSpaceLevel().isLow(),
                 host.getDiskSpace(),
                 IntStream.range(0, groups.size())
                         .mapToObj(group -> groups.get(group)

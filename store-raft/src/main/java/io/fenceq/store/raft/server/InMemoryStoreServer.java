@@ -115,6 +115,7 @@ public final class InMemoryStoreServer implements AutoCloseable {
         var nodeState = new NodeState(
                 Collections.nCopies(layout.groupCount(), TERM),
                 /* isSpaceLow= */ false,
+                /* isSpaceCritical= */ false,
                 /* isRecoveryLocked= */ false,
                 List.of(new Endpoint(NODE_NAME, getAddress())),
                 List.of(),

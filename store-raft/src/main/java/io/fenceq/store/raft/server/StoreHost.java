@@ -6,6 +6,7 @@ import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.raft.rpc.SpaceLevel;
 import io.fenceq.store.raft.state.SnapshotExports;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.Endpoint;
@@ -63,7 +64,7 @@ public interface StoreHost {
 
     CompletableFuture<Void> changeReplicas(Set<String> addedNames, Set<String> removedNames);
 
-    boolean isSpaceLow();
+    SpaceLevel getSpaceLevel();
 
     DiskSpace getDiskSpace();
 

@@ -9,6 +9,7 @@ import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.store.raft.rpc.SpaceLevel;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
 import io.fenceq.transport.EventLoops;
@@ -47,7 +48,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     private final Set<Connection> connections = new HashSet<>();
     private final List<ScheduledFuture<?>> timers;
     private NodeState state;
-    private boolean isSpaceLow;
+    private SpaceLevel spaceLevel = SpaceLevel.SUFFICIENT;
     private boolean isPublishScheduled;
 
     public StoreServer(
@@ -100,7 +101,8 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     private NodeState readState() {
         return new NodeState(
                 groups.stream().map(GroupReplica::getLeaderTerm).toList(),
-                isSpaceLow,
+                spaceLevel.isLow(),
+                spaceLevel == SpaceLevel.CRITICAL,
                 host.isRecoveryLocked(),
                 host.getReplicas(),
                 host.getPreferredGroups(),
@@ -124,9 +126,12 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     }
 
     private void checkSpace() {
-        if (host.isSpaceLow() == isSpaceLow) return;
-        isSpaceLow = !isSpaceLow;
-        if (isSpaceLow) {
+        SpaceLevel currentLevel = host.getSpaceLevel();
+        if (currentLevel == spaceLevel) return;
+        spaceLevel = currentLevel;
+        if (spaceLevel == SpaceLevel.CRITICAL) {
+            LOG.warn("The disk of the data directory is nearly full, and only work that frees space may continue");
+        } else if (spaceLevel == SpaceLevel.LOW) {
             LOG.warn("The disk of the data directory is nearly full");
         } else {
             LOG.info("The disk of the data directory has free space again");

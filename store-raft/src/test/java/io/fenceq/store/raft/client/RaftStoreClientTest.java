@@ -20,6 +20,7 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.memory.InMemoryState;
 import io.fenceq.store.raft.ClientFilterProxy;
+import io.fenceq.store.raft.rpc.SpaceLevel;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.Endpoint;
@@ -242,9 +243,11 @@ class RaftStoreClientTest {
     @Test
     void reportsLowSpaceOfTheLeader() throws Exception {
         BlockingStore store = startCluster(WriteTimeouts.NONE);
-        for (boolean isSpaceLow : List.of(true, false)) {
-            nodes.get(0).isSpaceLow = isSpaceLow;
-            retryUntil(() -> store.callOnStoreThread(client -> client.isSpaceLow(0)), low -> low == isSpaceLow);
+        for (SpaceLevel level : List.of(SpaceLevel.LOW, SpaceLevel.CRITICAL, SpaceLevel.SUFFICIENT)) {
+            nodes.get(0).spaceLevel = level;
+            retryUntil(
+                    () -> store.callOnStoreThread(client -> List.of(client.isSpaceLow(0), client.isSpaceCritical(0))),
+                    List.of(level.isLow(), level == SpaceLevel.CRITICAL)::equals);
         }
     }
 

@@ -16,6 +16,7 @@ import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedLog;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.raft.rpc.SpaceLevel;
 import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
@@ -44,7 +45,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     final AtomicInteger overloadedProposalCount = new AtomicInteger();
     volatile List<Endpoint> replicas;
     volatile boolean isOverloaded;
-    volatile boolean isSpaceLow;
+    volatile SpaceLevel spaceLevel = SpaceLevel.SUFFICIENT;
     volatile Runnable beforeRead = () -> {};
     volatile Runnable beforeApply = () -> {};
 
@@ -256,7 +257,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     }
 
     @Override
-    public boolean isSpaceLow() {
-        return isSpaceLow;
+    public SpaceLevel getSpaceLevel() {
+        return spaceLevel;
     }
 }

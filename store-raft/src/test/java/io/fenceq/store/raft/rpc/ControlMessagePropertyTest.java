@@ -34,6 +34,7 @@ class ControlMessagePropertyTest {
                 new NodeState(
                         List.of(1L, 2L),
                         true,
+                        true,
                         false,
                         List.of(new Endpoint("store-0", "127.0.0.1:3")),
                         List.of(1),

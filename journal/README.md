@@ -50,6 +50,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Admission control](admission-control.md) | Fair queueing by cost, and three designs of its window |
 | [Late leases](late-leases.md) | Why a saturated owner completed fewer tasks than below its limit |
 | [Memory limits](memory-limits.md) | Valid requests that exhausted the heap |
+| [Budgets for takeovers, limits and the disk reserve](bounded-takeovers.md) | Paged conversion, one survey for all shared limits, and a critical disk level |
 | [Backlogs](backlogs.md) | Filling and draining queues larger than memory |
 
 | The cluster | Subject |

@@ -6,17 +6,24 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)
 - [A replay of known task keys was throttled like retries](replay-throttled-as-retries.md)
 - [A surviving broker ran out of heap](owner-memory-after-takeover.md)
+- [A takeover copied every leased payload before it served](takeover-copies-leased-payloads.md)
+- [A takeover loaded all combined rows at once](takeover-loads-all-combined-rows.md)
 - [A throughput collapse that remains](open-throughput-collapses.md)
 - [Admission control missed its limits on some seeds](admission-control-seeds.md)
 - [Admission control refused a load that fitted, after a store outage](refusals-outlast-store-outage.md)
 - [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)
 - [Callers without a token exhausted a broker's heap](client-port-memory.md)
+- [Listing one leased task rewrote all leases of its queue](listing-splits-all-combined-rows.md)
 - [Listings of a failed replica set stopped the timers of healthy shards](operation-memory-per-group.md)
 - [One stalled shard got other shards' completions refused](stalled-shard-fills-receipt-limit.md)
 - [Opening streams in bulk delayed other calls](stream-flood-delays-calls.md)
+- [Partitions with leases under a limit were never evicted](limited-leases-never-evicted.md)
 - [Producers that retried without a budget kept brokers overloaded](unlimited-retries.md)
 - [Refused batches were not delayed](refused-batches-not-delayed.md)
+- [Retries in a group with a feed used up the disk reserve](feed-uses-up-disk-reserve.md)
+- [Splits beside a backlog exhausted the heap](splits-copy-shard-filters.md)
 - [Starved CPUs: a drained leader, low throughput, and no progress](starved-cpus.md)
+- [The first use of 1,000 shared limits stopped the cluster](shared-limits-count-every-shard.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Waiting feed readers exhausted the heap](feed-readers-exhaust-heap.md)
 - [Waiting polls could get completions refused](polls-refuse-completions.md)

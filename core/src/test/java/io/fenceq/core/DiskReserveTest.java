@@ -53,7 +53,8 @@ class DiskReserveTest {
 
     @Test
     void refusesNewSignalsAndLargeNextSteps() {
-        String signal = "send_signal {queue: 'charges' task_key: 'refund' ordering_key: 'account' name: '%s' payload: 'x'}";
+        String signal =
+                "send_signal {queue: 'charges' task_key: 'refund' ordering_key: 'account' name: '%s' payload: 'x'}";
         broker.call(signal.formatted("approved"));
         broker.setSpaceCritical(true);
         String step = "complete_task {receipt: '%s' next_step {queue: 'charges' payload: '%s'}}"

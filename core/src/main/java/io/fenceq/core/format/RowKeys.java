@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * retiredCount/{stream}              the number of hashes of a stream of {@code RetiredKeyLog}
  * retiredHashes/{stream}/{index}     hashes of the keys of completed and cancelled tasks
  * split/{groupId}                    SplitRecord, in the shard of an ancestor partition
- * keySummary/{groupId}               KeySummary, in the same shards
+ * keySummary/0                       KeySummary, in the same shards
  * groupDeduplication/{groupId}       empty; the group has opened a deduplication window while it had one partition
  * history/{digest}/{position}        HistoryRecord; see {@code KeyHistory}
  * key/{digest}                       KeyRecord; the digest is of the group ID and the ordering key

@@ -75,9 +75,8 @@ public final class Feeds {
     /** Returns whether the tasks of {@code group} write events. */
     public boolean isEnabled(GroupRecord group) {
         Feed feed = feedsByGroupId.isEmpty() ? null : feedsByGroupId.get(group.getGroupId());
-        return feed != null && feed.settings.getVersion() >= group.getFeed().getVersion()
-                ? feed.getId() != 0
-                : group.getFeed().getFeedId() != 0;
+        if (feed != null && feed.settings.getVersion() >= group.getFeed().getVersion()) return feed.getId() != 0;
+        return group.getFeed().getFeedId() != 0;
     }
 
     /** Ends the waits of the group's readers, which must also watch its new partitions. */

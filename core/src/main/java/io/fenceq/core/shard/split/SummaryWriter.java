@@ -2,7 +2,6 @@ package io.fenceq.core.shard.split;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.proto.KeySummary;
 import io.fenceq.core.proto.StreamPosition;
@@ -89,7 +88,7 @@ final class SummaryWriter {
                 : StreamPosition.getDefaultInstance();
         for (Split split : splits) {
             if (split.logLimit != null) {
-                maxLimit = Comparators.max(maxLimit, split.logLimit, LOG_ORDER);
+                if (LOG_ORDER.compare(split.logLimit, maxLimit) > 0) maxLimit = split.logLimit;
             } else if (changedSplits.size() < MAX_CHANGED_SPLITS) {
                 split.logLimit = maxLimit;
                 changedSplits.add(split);

@@ -26,7 +26,7 @@ The time since the gateway began the call enforces `timeout_millis`, at the one 
 The first version also counted the stream's delay. That is only an upper bound: in one of 600 simulated seeds, a client that had paused at its stream's start and whose clock drifted had every enqueue refused, for good.
 
 `CallOrder.age_millis` also asks for a refusal after a restore, which a task without an ordering key does not need. Such tasks state `retry_age_millis` instead.
-The Python and Go SDKs combine calls into one request, which has the age of its oldest. If a younger call meets a finished task key there, it is sent again alone, because that key may have expired before the call.
+The Python and Go SDKs combine calls into one request, which has one age, so only calls of the same 100 ms share it. Sending a younger call again [reordered tasks](bugs/sdks/python-and-go-resend-committed-batch.md).
 
 **The grace period is a constant 5 minutes.** A row's expiry must never fall (`ArchivedKeys`), and a share of the retention could, once an operator lowers that. Five minutes cover an SDK's call timeout of 30 s, an upload
 of 90 s and a transfer of 60 s together. A try that brokers have seen delayed for longer is refused. So is a call that is older than both the grace period and the retention, because its own task may be forgotten.

@@ -30,14 +30,21 @@ type batchEntry struct {
 	isSent, isAbandoned, mustBeSentAlone bool
 }
 
+type periodEntries struct {
+	startTime time.Time
+	entries   []*batchEntry
+}
+
 // batcher combines the concurrent enqueues of different ordering keys into one request.
+// A request has one age, so it has only calls that began within the same ageResolution.
 type batcher struct {
 	transport *transport
 	// lifetime is done when no enqueue awaits a response any more.
 	lifetime context.Context
 
-	mutex       sync.Mutex
-	entries     []*batchEntry
+	mutex sync.Mutex
+	// periods has the waiting entries, in the order of each period's first entry.
+	periods     []*periodEntries
 	senderCount int
 	// knownHistoryIDs has those that refusals have named.
 	knownHistoryIDs []uint64
@@ -65,7 +72,13 @@ func (b *batcher) addEntry(entry *batchEntry, mustBeSentAlone bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	entry.isSent, entry.mustBeSentAlone = false, mustBeSentAlone
-	b.entries = append(b.entries, entry)
+	index := slices.IndexFunc(b.periods, func(period *periodEntries) bool {
+		return entry.firstCallTime.Sub(period.startTime).Abs() < ageResolution/2
+	})
+	if index < 0 {
+		index, b.periods = len(b.periods), append(b.periods, &periodEntries{startTime: entry.firstCallTime})
+	}
+	b.periods[index].entries = append(b.periods[index].entries, entry)
 	if b.senderCount < maxConcurrentRequests {
 		b.senderCount++
 		go func() {
@@ -80,8 +93,20 @@ func (b *batcher) addEntry(entry *batchEntry, mustBeSentAlone bool) {
 func (b *batcher) takeBatch() (batch []*batchEntry) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for taskCount, byteCount := 0, 0; len(b.entries) > 0; b.entries[0], b.entries = nil, b.entries[1:] {
-		entry := b.entries[0]
+	for len(batch) == 0 && len(b.periods) > 0 {
+		if batch = b.periods[0].takeBatch(); len(b.periods[0].entries) == 0 {
+			b.periods[0], b.periods = nil, b.periods[1:]
+		}
+	}
+	if len(batch) == 0 {
+		b.senderCount--
+	}
+	return batch
+}
+
+func (p *periodEntries) takeBatch() (batch []*batchEntry) {
+	for taskCount, byteCount := 0, 0; len(p.entries) > 0; p.entries[0], p.entries = nil, p.entries[1:] {
+		entry := p.entries[0]
 		if entry.isAbandoned {
 			continue
 		}
@@ -93,21 +118,14 @@ func (b *batcher) takeBatch() (batch []*batchEntry) {
 		entry.isSent = true
 		batch = append(batch, entry)
 	}
-	if len(batch) == 0 {
-		b.senderCount--
-	}
 	return batch
 }
 
 func (b *batcher) sendBatch(batch []*batchEntry) {
 	r := request{method: "POST", path: "/v1/tasks", body: []byte(`{"tasks":[`), headers: b.createHeaders(batch)}
-	oldestCallTime := batch[0].firstCallTime
 	for _, entry := range batch {
 		for _, task := range entry.tasks {
 			r.body = append(append(r.body, task.json...), ',')
-		}
-		if entry.firstCallTime.Before(oldestCallTime) {
-			oldestCallTime = entry.firstCallTime
 		}
 	}
 	r.body = append(r.body[:len(r.body)-1], "]}"...)
@@ -125,8 +143,7 @@ func (b *batcher) sendBatch(batch []*batchEntry) {
 		b.transport.recordFailure(broker, outcomes[0].failure)
 	}
 	for index, entry := range batch {
-		mayHaveExpired := entry.firstCallTime.Sub(oldestCallTime) > ageResolution && outcomes[index].hasFinishedTask()
-		if len(batch) > 1 && ((failure != nil && !failure.IsRetryable()) || mayHaveExpired || outcomes[index].failure.isSuspension()) {
+		if len(batch) > 1 && ((failure != nil && !failure.IsRetryable()) || outcomes[index].failure.isSuspension()) {
 			// Another entry can be the cause, by its age or by a queue beyond the token's scope.
 			b.addEntry(entry, true)
 		} else {
@@ -167,16 +184,6 @@ func (b *batcher) recordHistoryIDs(response batchResponse) {
 			b.knownHistoryIDs = append(b.knownHistoryIDs, id)
 		}
 	}
-}
-
-// hasFinishedTask reports whether the outcome can be due to a task key that has expired.
-func (o enqueueOutcome) hasFinishedTask() bool {
-	if o.failure != nil {
-		return o.failure.Code == "TASK_KEY_CONFLICT"
-	}
-	return slices.ContainsFunc(o.results, func(result EnqueueResult) bool {
-		return result.Duplicate && (result.State == "completed" || result.State == "cancelled")
-	})
 }
 
 type batchResponse struct {

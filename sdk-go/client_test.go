@@ -214,18 +214,21 @@ func TestRetryStatesItsAgeAndTheHistoryIDOfItsRefusal(t *testing.T) {
 	}
 }
 
-func TestFinishedDuplicateBesideAnOlderCallIsSentAgainAlone(t *testing.T) {
-	client := connectToHandler(t, ClientOptions{}, func(response http.ResponseWriter, r *http.Request) {
-		result := fmt.Sprintf(`{"task": {"taskId": "1", "duplicate": %t, "state": "completed"}}`, len(r.Header.Get("Fenceq-Retry-Age-Millis")) > 6)
-		fmt.Fprintf(response, `{"results": [%s, %s]}`, result, result)
-	})
-	var batch []*batchEntry
-	for _, age := range []time.Duration{time.Hour, 0} {
-		tasks := []encodedTask{encodeTask("q", TaskRequest{TaskKey: "charge"})}
-		batch = append(batch, &batchEntry{tasks: tasks, firstCallTime: time.Now().Add(-age), outcome: make(chan enqueueOutcome, 1)})
+func TestCallsOfDifferentAgesShareNoRequest(t *testing.T) {
+	// No sender starts, so all entries wait.
+	b := &batcher{senderCount: maxConcurrentRequests}
+	now := time.Now()
+	for _, age := range []time.Duration{time.Hour, 0, time.Hour, ageResolution, 0} {
+		b.addEntry(&batchEntry{tasks: []encodedTask{encodeTask("q", TaskRequest{TaskKey: "charge"})}, firstCallTime: now.Add(-age)}, false)
 	}
-	client.producer.batcher.sendBatch(batch)
-	if older, newer := <-batch[0].outcome, <-batch[1].outcome; !older.results[0].Duplicate || newer.results[0].Duplicate {
-		t.Fatalf("got %v and %v", older, newer)
+	var ages [][]time.Duration
+	for batch := b.takeBatch(); len(batch) > 0; batch = b.takeBatch() {
+		ages = append(ages, nil)
+		for _, entry := range batch {
+			ages[len(ages)-1] = append(ages[len(ages)-1], now.Sub(entry.firstCallTime))
+		}
+	}
+	if fmt.Sprint(ages) != "[[1h0m0s 1h0m0s] [0s 0s] [100ms]]" {
+		t.Fatalf("got %v", ages)
 	}
 }

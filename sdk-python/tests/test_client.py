@@ -25,6 +25,7 @@ from fenceq import (
     OrderingKeySuspendedError,
     Task,
     TaskRequest,
+    _task_limit,
 )
 from fenceq._request import format_path
 
@@ -226,16 +227,30 @@ def test_retry_states_its_age_and_the_history_id_of_its_refusal(broker: StubBrok
     assert "Fenceq-Call-Age-Millis" not in headers[1]
 
 
-def test_finished_duplicate_beside_an_older_call_is_sent_again_alone(broker: StubBroker) -> None:
+def test_calls_of_different_ages_share_no_request(broker: StubBroker) -> None:
     finished = {"task": {"taskId": "1", "partition": 0, "duplicate": True, "state": "completed"}}
-    broker.script = [lambda handler: handler.send_json(200, {"results": [finished, finished]})]
+    ages_millis = []
+
+    def confirm_tasks(handler: Any) -> None:
+        ages_millis.append(int(handler.headers["Fenceq-Retry-Age-Millis"]))
+        handler.send_json(200, {"results": [finished, finished]})
+
+    broker.script = [confirm_tasks, confirm_tasks]
 
     async def send_tasks() -> list[bool]:
         async with AsyncClient(broker.address) as client:
             now = time.monotonic()
-            calls = [
-                client._producer._batcher.send_tasks([b'{"queue": "q"}'], now - age, False, now + 30) for age in (20, 0)
-            ]
+            batcher = client._producer._batcher
+            calls = [batcher.send_tasks([b'{"queue": "q"}'], now - age, False, now + 30) for age in (200, 1, 200, 1)]
             return [results[0].duplicate for results in await asyncio.gather(*calls)]
 
-    assert asyncio.run(send_tasks()) == [True, False]
+    assert asyncio.run(send_tasks()) == [True] * 4
+    assert sorted(age // 100_000 for age in ages_millis) == [0, 2]
+
+
+def test_task_limit_grows_again_without_a_poll(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_task_limit, "_measure_gil_wait_seconds", lambda: 0.0)
+    task_limit = _task_limit.TaskLimit(200)
+    task_limit.record_poll(is_full=False)
+
+    assert task_limit.count_free_slots(20) > 0

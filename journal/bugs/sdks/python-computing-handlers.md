@@ -14,3 +14,5 @@ The limit cannot recall tasks. If many handlers that have been waiting all begin
 **Cost.** While other threads keep the GIL busy, a worker runs only 16 handlers, even if those just wait. With empty handlers at a concurrency of 256, four alternating runs on 4 shared cores gave 2,000 to 2,600 tasks/s before and 2,200 to 2,800 after for `Client`, and 2,500 to 3,700 before and 2,800 to 4,000 after for `AsyncClient`.
 
 **Test.** `test_worker_takes_more_tasks_only_while_it_gets_the_gil`.
+
+**A regression of this fix,** found by another tester: one slow sample halved the limit to below the held tasks, and without a poll it never grew again. It now also grows while the worker is at it. `test_task_limit_grows_again_without_a_poll` shows that.

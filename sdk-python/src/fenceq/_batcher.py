@@ -27,11 +27,14 @@ class _Entry:
 
 
 class Batcher:
-    """Combines the concurrent enqueues of different ordering keys into one request."""
+    """Combines the concurrent enqueues of different ordering keys into one request.
+
+    A request has one age, so it has only calls that began within the same `_AGE_RESOLUTION_SECONDS`.
+    """
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._entries: deque[_Entry] = deque()
+        self._entries_by_period: dict[int, deque[_Entry]] = {}
         self._senders: set[asyncio.Task[None]] = set()
         self._is_sender_starting = False
         self._known_history_ids = {0}
@@ -41,7 +44,7 @@ class Batcher:
     ) -> list[EnqueueResult]:
         """Makes one try for tasks that are committed together or not at all."""
         entry = _Entry(tasks, first_call_time, has_ordering_key, asyncio.get_running_loop().create_future())
-        self._entries.append(entry)
+        self._add_entry(entry)
         self._start_sender()
         try:
             async with asyncio.timeout(deadline - monotonic()):
@@ -53,13 +56,17 @@ class Batcher:
         return outcome
 
     async def close(self) -> None:
-        self._entries.clear()
+        self._entries_by_period.clear()
         for sender in self._senders:
             sender.cancel()
         await asyncio.gather(*self._senders, return_exceptions=True)
 
+    def _add_entry(self, entry: _Entry) -> None:
+        period = int(entry.first_call_time / _AGE_RESOLUTION_SECONDS)
+        self._entries_by_period.setdefault(period, deque()).append(entry)
+
     def _start_sender(self) -> None:
-        if self._entries and not self._is_sender_starting and len(self._senders) < _MAX_CONCURRENT_REQUESTS:
+        if self._entries_by_period and not self._is_sender_starting and len(self._senders) < _MAX_CONCURRENT_REQUESTS:
             self._is_sender_starting = True
             sender = asyncio.create_task(self._send_batch())
             self._senders.add(sender)
@@ -72,8 +79,10 @@ class Batcher:
     def _take_batch(self) -> list[_Entry]:
         batch: list[_Entry] = []
         task_count = byte_count = 0
-        while self._entries:
-            entry = self._entries[0]
+        period = next(iter(self._entries_by_period))
+        entries = self._entries_by_period[period]
+        while entries:
+            entry = entries[0]
             if not entry.outcome.cancelled():
                 task_count += len(entry.tasks)
                 byte_count += sum(map(len, entry.tasks))
@@ -82,7 +91,9 @@ class Batcher:
                     break
                 entry.is_sent = True
                 batch.append(entry)
-            self._entries.popleft()
+            entries.popleft()
+        if not entries:
+            del self._entries_by_period[period]
         return batch
 
     async def _send_batch(self) -> None:
@@ -92,7 +103,6 @@ class Batcher:
         if not batch:
             return
         body = b'{"tasks":[%b]}' % b",".join(task for entry in batch for task in entry.tasks)
-        oldest_call_time = min(entry.first_call_time for entry in batch)
         broker = self._transport.broker
         outcomes: list[list[EnqueueResult] | FenceqError]
         is_refused = False
@@ -107,13 +117,10 @@ class Batcher:
         if len(failures) == len(batch):
             self._transport.record_failure(broker, failures[0])
         for entry, outcome in zip(batch, outcomes, strict=True):
-            may_have_expired = (
-                entry.first_call_time - oldest_call_time > _AGE_RESOLUTION_SECONDS and _has_finished_task(outcome)
-            )
-            if len(batch) > 1 and (is_refused or may_have_expired or isinstance(outcome, OrderingKeySuspendedError)):
+            if len(batch) > 1 and (is_refused or isinstance(outcome, OrderingKeySuspendedError)):
                 # Another entry can be the cause, by its age or by a queue beyond the token's scope.
                 entry.is_sent, entry.must_be_sent_alone = False, True
-                self._entries.append(entry)
+                self._add_entry(entry)
             elif not entry.outcome.cancelled():
                 entry.outcome.set_result(outcome)
 
@@ -125,13 +132,6 @@ class Batcher:
                 name = "Fenceq-Call-Age-Millis" if entry.has_ordering_key else "Fenceq-Retry-Age-Millis"
                 headers[name] = str(int((now - entry.first_call_time) * 1000))
         return headers
-
-
-def _has_finished_task(outcome: list[EnqueueResult] | FenceqError) -> bool:
-    """Returns whether the outcome can be due to a task key that has expired."""
-    if isinstance(outcome, FenceqError):
-        return outcome.code == "TASK_KEY_CONFLICT"
-    return any(result.duplicate and result.state in ("completed", "cancelled") for result in outcome)
 
 
 def _parse_outcomes(

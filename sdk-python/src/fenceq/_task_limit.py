@@ -24,7 +24,8 @@ class TaskLimit:
     def count_free_slots(self, task_count: int) -> int:
         """Adjusts the limit, so call it once per poll, after the handlers of the previous poll have started."""
         if self._concurrency > self._min_limit:
-            may_grow = self._has_backlog and self._limit < self._concurrency
+            # At its limit, a worker makes no poll that could show a backlog.
+            may_grow = (self._has_backlog or task_count >= self._limit) and self._limit < self._concurrency
             sample_count = _SAMPLES_BEFORE_GROWTH if may_grow else 1
             if any(_measure_gil_wait_seconds() > _MAX_GIL_WAIT_SECONDS for _ in range(sample_count)):
                 self._limit = max(self._min_limit, self._limit // 2)

@@ -19,6 +19,9 @@ import javax.sql.DataSource;
 final class RelaySession implements AutoCloseable {
     static final int PAGE_ROWS = 1_000;
 
+    /** Keeps a statement on a slow link from looking stalled. */
+    private static final int MAX_READ_BYTES = 1 << 20;
+
     /** A relay or server that is silent for this long has failed. */
     private static final int TIMEOUT_MILLIS = 30_000;
 
@@ -123,11 +126,13 @@ final class RelaySession implements AutoCloseable {
     /** Returns whether this is now the only active relay. It stays so until it is closed. */
     boolean tryLock() throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            statement.execute(TERMINATE_STALLED_RELAY);
-            try (ResultSet result = statement.executeQuery("SELECT pg_try_advisory_lock(" + Outbox.RELAY_LOCK + ")")) {
+            try (ResultSet result = statement.executeQuery("SELECT pg_try_advisory_lock(" + Outbox.RELAY_LOCK
+                    + "), has_function_privilege('pg_terminate_backend(int, bigint)', 'EXECUTE')")) {
                 result.next();
-                return result.getBoolean(1);
+                if (result.getBoolean(1) || !result.getBoolean(2)) return result.getBoolean(1);
             }
+            statement.execute(TERMINATE_STALLED_RELAY);
+            return false;
         }
     }
 
@@ -174,13 +179,17 @@ final class RelaySession implements AutoCloseable {
 
     private Map<Long, Content> queryContents(String sql, List<Row> rows) throws SQLException {
         Map<Long, Content> contentsById = new HashMap<>();
-        if (rows.isEmpty()) return contentsById;
-        try (PreparedStatement query = connection.prepareStatement(sql)) {
-            query.setObject(1, rows.stream().mapToLong(Row::id).toArray());
-            try (ResultSet row = query.executeQuery()) {
-                while (row.next()) {
-                    var content = new Content(row.getLong("id"), row.getString("xmin"), decodeRequest(row));
-                    contentsById.put(content.rowId(), content);
+        for (int start = 0, end = 0; start < rows.size(); start = end) {
+            for (long byteCount = 0; end < rows.size() && byteCount < MAX_READ_BYTES; end++)
+                byteCount += rows.get(end).byteCount();
+            try (PreparedStatement query = connection.prepareStatement(sql)) {
+                query.setObject(
+                        1, rows.subList(start, end).stream().mapToLong(Row::id).toArray());
+                try (ResultSet row = query.executeQuery()) {
+                    while (row.next()) {
+                        var content = new Content(row.getLong("id"), row.getString("xmin"), decodeRequest(row));
+                        contentsById.put(content.rowId(), content);
+                    }
                 }
             }
         }

@@ -256,6 +256,44 @@ class OutboxTest {
         assertTrue(listTaskKeys().contains("charge"));
     }
 
+    @Test
+    void waitsForLockWithRoleThatMayEndNoSession() throws Exception {
+        executeSql("""
+                CREATE ROLE limited LOGIN IN ROLE pg_read_all_data, pg_write_all_data;
+                REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC""");
+        var dataSource = new PGSimpleDataSource();
+        dataSource.setUrl(postgres.getUrl("postgres") + "&user=limited");
+        try (var first = new RelaySession(dataSource);
+                var second = new RelaySession(dataSource)) {
+            assertEquals(List.of(true, false), List.of(first.tryLock(), second.tryLock()));
+        }
+    }
+
+    /** Another relay would take one long statement on a slow link for a stall. */
+    @Test
+    void readsLargeRowsInSeveralStatements() throws Exception {
+        Outbox.addTasks(
+                connection,
+                queue,
+                IntStream.range(0, 10)
+                        .mapToObj(index -> TaskRequest.of("large-" + index, new byte[256 << 10]))
+                        .toList());
+        executeSql("""
+                ALTER TABLE fenceq_outbox RENAME TO stored_rows;
+                CREATE VIEW fenceq_outbox AS SELECT *, statement_timestamp() AS xmin FROM stored_rows""");
+        try (var session = new RelaySession(DATA_SOURCE)) {
+            var contents = session.readContents(session.readPage("")).values();
+
+            assertEquals(10, contents.size());
+            assertEquals(
+                    3,
+                    contents.stream()
+                            .map(RelaySession.Content::version)
+                            .distinct()
+                            .count());
+        }
+    }
+
     /** The server blocks while it sends rows that the first relay does not read. */
     @Test
     void replacesRelayThatStallsWithinStatement() throws Exception {

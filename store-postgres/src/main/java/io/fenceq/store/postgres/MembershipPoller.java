@@ -67,8 +67,8 @@ final class MembershipPoller {
     private final BlockingQueue<Heartbeat> latestHeartbeat = new ArrayBlockingQueue<>(1);
     private volatile Consumer<MembershipView> listener = view -> {};
     private volatile boolean isClosed;
-    private volatile Standbys.State standbys =
-            new Standbys.State(/* hasQuorum= */ true, /* hasOnlyAsynchronousStandbys= */ false);
+    private volatile Standbys.State standbys = new Standbys.State(
+            /* hasQuorum= */ true, /* hasOnlyAsynchronousStandbys= */ false, /* hasUnprovableStandby= */ false);
     private volatile @Nullable ClockSample serverClock;
     // The session's thread only.
     private MembershipView view = new MembershipView(0, List.of());
@@ -147,6 +147,11 @@ final class MembershipPoller {
         if (!previous.hasQuorum() && standbys.hasQuorum()) LOG.info("Commits no longer wait for a missing standby");
         if (!previous.hasOnlyAsynchronousStandbys() && standbys.hasOnlyAsynchronousStandbys())
             LOG.warn("The server has only asynchronous standbys, whose promotion can lose confirmed writes");
+        if (!previous.hasUnprovableStandby() && standbys.hasUnprovableStandby()) {
+            LOG.warn(
+                    "The server has or had a standby for which commits do not wait, so any promotion needs `store recover`;"
+                            + " once that standby is deleted, run UPDATE fenceq.timeline SET standby_count = NULL");
+        }
     }
 
     private void refreshServerClock(Session session) throws SQLException {

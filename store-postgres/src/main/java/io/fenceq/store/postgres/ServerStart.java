@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingWitnessCount the clients that were writing when the database's history ended, and whose last known commit has
  *     not been looked for since {@code startedAt}
  * @param isOwnWitnessListed whether the calling process is one of them
- * @param standbyCount the standbys that brokers had recorded when the history ended
+ * @param standbyCount the most standbys that brokers had seen at once when the history ended
  * @param hasAsynchronousStandby true unless brokers had recorded that every commit waited for each of them
  */
 record ServerStart(

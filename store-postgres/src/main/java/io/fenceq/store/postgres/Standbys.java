@@ -9,13 +9,17 @@ import java.sql.Statement;
 final class Standbys {
     /**
      * A standby has no database, unlike a subscriber, and replays WAL, unlike a backup or an archiver. Without
-     * pg_read_all_stats, the state of every receiver is null, and only its name suggests that it is no standby.
+     * pg_read_all_stats, the state of every receiver is null, and only its name suggests that it is no standby. The former
+     * connection of a receiver can outlast its replacement's start, and is omitted.
      */
     private static final String RECEIVERS = """
             SELECT r.state IS NULL AS is_hidden, r.sync_state IN ('sync', 'quorum') AS is_awaited,
               a.datid IS NULL AND CASE WHEN r.state IS NOT NULL THEN r.replay_lsn IS NOT NULL ELSE r.application_name
                 NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup') END AS is_standby
-            FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)""";
+            FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
+            WHERE NOT EXISTS (SELECT FROM pg_stat_replication later
+              WHERE later.application_name = r.application_name AND later.backend_start > greatest(r.backend_start, r.reply_time)
+                AND later.replay_lsn IS NOT NULL AND r.reply_time IS NOT NULL)""";
 
     /** The number of receivers that must store a commit. */
     private static final String QUORUM_SIZE = """
@@ -32,17 +36,26 @@ final class Standbys {
               count(*) FILTER (WHERE is_awaited OR is_hidden) >= %1$s AS has_quorum
             FROM (%2$s) receivers""".formatted(QUORUM_SIZE, RECEIVERS);
 
+    /**
+     * The number of standbys only rises. One that has disconnected can return, and would replay a lower number while it catches
+     * up, as if it were one of the synchronous ones.
+     */
     private static final String RECORD_STATE = """
             WITH state AS (%s), updated AS (
               UPDATE fenceq.timeline t
-              SET standby_count = s.standby_count, synchronous_standby_count = s.synchronous_standby_count FROM state s
-              WHERE (t.standby_count, t.synchronous_standby_count)
-                IS DISTINCT FROM (s.standby_count, s.synchronous_standby_count)
+              SET standby_count = greatest(t.standby_count, s.standby_count), synchronous_standby_count = s.synchronous_standby_count
+              FROM state s
+              WHERE (t.standby_count >= s.standby_count AND t.synchronous_standby_count = s.synchronous_standby_count) IS NOT TRUE
             )
-            SELECT has_quorum, standby_count > 0 AND commits_without_standby FROM state""".formatted(READ_STATE);
+            SELECT has_quorum, s.standby_count > 0 AND commits_without_standby,
+              has_quorum AND s.synchronous_standby_count > 0 AND t.standby_count > s.synchronous_standby_count
+            FROM state s, fenceq.timeline t""".formatted(READ_STATE);
 
-    /** {@code hasQuorum} is the result of {@link Standbys#hasQuorum}. */
-    record State(boolean hasQuorum, boolean hasOnlyAsynchronousStandbys) {}
+    /**
+     * @param hasQuorum the result of {@link Standbys#hasQuorum}
+     * @param hasUnprovableStandby whether a synchronous standby would be refused, because it cannot be told from another one
+     */
+    record State(boolean hasQuorum, boolean hasOnlyAsynchronousStandbys, boolean hasUnprovableStandby) {}
 
     private Standbys() {}
 
@@ -79,6 +92,7 @@ final class Standbys {
 
     /** Stores the numbers of standbys in {@code fenceq.timeline}, which each of them replicates. */
     static State recordState(Session session) throws SQLException {
-        return session.queryRow(RECORD_STATE, row -> new State(row.getBoolean(1), row.getBoolean(2)));
+        return session.queryRow(
+                RECORD_STATE, row -> new State(row.getBoolean(1), row.getBoolean(2), row.getBoolean(3)));
     }
 }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.store.Member;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
@@ -347,6 +348,8 @@ class DataLossDetectorTest {
             waitUntilReplayed(other);
             other.changeSetting("primary_conninfo", "");
             other.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_wal_receiver");
+            primary.waitUntilTrue("SELECT count(*) = 1 FROM pg_stat_replication");
+            executeSql(primary, "UPDATE fenceq.timeline SET standby_count = NULL");
             waitForRecord(1, 1);
             store.write(createCommit(2, "confirmed"));
             store.close();
@@ -356,6 +359,44 @@ class DataLossDetectorTest {
             assertRefused(other.getUrl("postgres"), NO_EVIDENCE);
             standby.promote();
             assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 3);
+        }
+    }
+
+    /** The promoted server has the same files as the other standby would have while it catches up after its return. */
+    @Test
+    void refusesStandbyWithRecordFromOutageOfAsynchronousStandby() throws Exception {
+        try (var other = new LocalPostgres()) {
+            setSynchronousStandby("first");
+            other.startAsStandby(primary, "second");
+            waitForRecord(2, 1);
+            other.kill();
+            primary.waitUntilTrue("SELECT count(*) = 1 FROM pg_stat_replication");
+            waitForNextRecord();
+            store.write(createCommit(2, "confirmed"));
+            store.close();
+            primary.kill();
+            standby.promote();
+
+            clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
+        }
+    }
+
+    /** The paused standby stands for the former connection of one that has restarted on another machine. */
+    @Test
+    void countsStandbyOnceWhileItsFormerConnectionRemains() throws Exception {
+        try (var replacement = new LocalPostgres()) {
+            waitForRecord(1, 0);
+            for (ProcessHandle process : standby.getProcesses())
+                assertEquals(
+                        0,
+                        new ProcessBuilder("kill", "-STOP", "" + process.pid())
+                                .start()
+                                .waitFor());
+            replacement.startAsStandby(primary, "first");
+            primary.waitUntilTrue("SELECT count(*) = 2 FROM pg_stat_replication WHERE replay_lsn IS NOT NULL");
+            waitForNextRecord();
+
+            assertEquals(1, queryLong(primary, "SELECT standby_count FROM fenceq.timeline"));
         }
     }
 
@@ -606,6 +647,12 @@ class DataLossDetectorTest {
     private void waitForRecord(int standbyCount, int synchronousCount) throws Exception {
         standby.waitUntilTrue("SELECT (standby_count, synchronous_standby_count) = (%s, %s) FROM fenceq.timeline"
                 .formatted(standbyCount, synchronousCount));
+    }
+
+    /** Each poll of the membership first records the standbys, so the second heartbeat follows a new record. */
+    private void waitForNextRecord() {
+        var member = new Member("broker", 1, "127.0.0.1:1", "127.0.0.1:2", false);
+        for (int index = 0; index < 2; index++) store.sendHeartbeatsUntil(member, view -> true);
     }
 
     /** Commits with a client that then fails together with the primary, and leaves no state directory. */

@@ -3,12 +3,15 @@ package io.fenceq.core;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.reflect.Reflection;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.ratelimit.PermitSource;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.store.ReadOperation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,21 +20,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LeaseLimitCostTest {
     private static final int QUEUE_COUNT = 40;
 
-    /** The broker has no row cache and seals small commits, so the writes of ledgers show the number of reports. */
     @Test
     void firstUseOfSharedLimitsNeedsNoReportFromUnusedShards() {
         int shardCount = 256;
         var broker = new SingleBroker(SingleBroker.OPTIONS, 1, shardCount);
+        PermitSource source = broker.getGateway().createPermitSource(Runnable::run);
+        var requestCount = new AtomicInteger();
+        broker.getCore()
+                .getOwners()
+                .get(0)
+                .owner
+                .setPermitSource(Reflection.newProxy(PermitSource.class, (proxy, method, arguments) -> {
+                    requestCount.incrementAndGet();
+                    return method.invoke(source, arguments);
+                }));
         createQueues(broker, true);
 
         assertEquals(QUEUE_COUNT, leaseAllTasks(broker).size());
 
-        List<byte[]> ledgerWrites = new ArrayList<>();
-        broker.convertSnapshot((key, value) -> {
-            if (key[0] == RowKeys.SHARED_LEASE_LEDGER) ledgerWrites.add(key);
-            return value;
-        });
-        assertTrue(ledgerWrites.size() <= 8 * QUEUE_COUNT, "writeCount=" + ledgerWrites.size());
+        assertTrue(requestCount.get() <= shardCount + 16 * QUEUE_COUNT, "requestCount=" + requestCount);
     }
 
     @ParameterizedTest

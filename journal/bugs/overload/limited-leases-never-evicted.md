@@ -8,6 +8,8 @@
 
 **Fix.** The shard keeps one number per limit for its evicted partitions, and adds it to each report. A limit's pools are removed once they are idle.
 
+**Not explained.** In two of the reproduction's runs on three CPUs, one of three workers got no task for 60 s, before any broker was killed.
+
 **Cost.** Each reload of such a partition sends a report, which is one commit of the ledger.
 
 **Test.** `LeaseLimitCostTest.evictsPartitionsWithLeasesAndStillCountsThose`.

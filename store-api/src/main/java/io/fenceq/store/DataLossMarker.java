@@ -41,7 +41,7 @@ public record DataLossMarker(long epoch, long historyId) {
     }
 
     /** The marker's commit also has {@code mutations}. */
-    static List<WriteOperation> createOperations(
+    public static List<WriteOperation> createOperations(
             int shard, LeaseRecord lease, long historyId, long epoch, Mutations.Builder mutations) {
         if (historyId == NO_HISTORY_ID) throw new IllegalArgumentException("historyId=" + historyId + " is reserved");
         mutations.put(createKey(), new DataLossMarker(epoch, historyId).encode(), Mutations.NEVER_EXPIRES);

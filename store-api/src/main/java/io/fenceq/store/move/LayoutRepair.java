@@ -6,7 +6,6 @@ import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Seals;
-import io.fenceq.store.ShardHistory;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.ShardMove;
 import io.fenceq.store.SlotStore;

@@ -2,7 +2,6 @@ package io.fenceq.store.move;
 
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Seals;
-import io.fenceq.store.ShardHistory;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.SlotStore;
 import io.fenceq.store.StoreLayout;

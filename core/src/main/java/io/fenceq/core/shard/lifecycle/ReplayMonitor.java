@@ -3,6 +3,7 @@ package io.fenceq.core.shard.lifecycle;
 import static io.fenceq.core.common.Context.CATALOG_SHARD;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.format.ReplayRecords;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;

@@ -1,5 +1,17 @@
-package io.fenceq.store;
+package io.fenceq.store.move;
 
+import io.fenceq.store.DataLossMarker;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.LeaseRules;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.SlotStore;
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
 import io.fenceq.store.stream.ImportProgress;
 import io.fenceq.store.stream.ShardImporter;
 import java.io.IOException;

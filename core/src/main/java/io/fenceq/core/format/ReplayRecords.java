@@ -1,4 +1,4 @@
-package io.fenceq.core.shard.lifecycle;
+package io.fenceq.core.format;
 
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.CatalogRecordOrBuilder;

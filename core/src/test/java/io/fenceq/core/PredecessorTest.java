@@ -156,6 +156,19 @@ class PredecessorTest {
     }
 
     @Test
+    void expiredDiscardedPredecessorIsMissingExceptForTheCallThatFollowedIt() {
+        for (String taskKey : List.of("original", "charge"))
+            broker.call(formatEnqueue(taskKey, "deduplication {id: 'id' window_millis: 10000}"));
+        broker.call(formatEnqueue("refund", "call_id: 7 " + AFTER_CHARGE));
+        broker.advanceMillis(61_000);
+
+        broker.assertFails(PREDECESSOR_MISSING, formatEnqueue("refund", AFTER_CHARGE));
+        assertTrue(broker.call(formatEnqueue("refund", "call_id: 7 " + AFTER_CHARGE))
+                .getEnqueueTask()
+                .getDuplicate());
+    }
+
+    @Test
     void scheduledCancelledAndDiscardedPredecessorsAreCommitted() {
         broker.call(formatEnqueue("scheduled", "schedule_at: " + (broker.getWallMillis() + 50_000)));
         broker.enqueueTasks("q", "a", "cancelled");

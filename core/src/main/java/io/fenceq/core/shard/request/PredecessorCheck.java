@@ -63,8 +63,12 @@ final class PredecessorCheck {
 
     boolean isCommitted() {
         if (task.exists()) return hasNamedTask() && comparison.isMatch();
+        return discardedTaskKey != null && discardedTaskKey.isWindowOpen() && wasDiscarded();
+    }
+
+    private boolean wasDiscarded() {
         return discardedTaskKey != null
-                && discardedTaskKey.isWindowOpen()
+                && discardedTaskKey.record.hasContentDigest()
                 && (!discardedTaskKey.record.hasKeyRow()
                         || discardedTaskKey.record.getKeyRow().equals(keyRow.toRowKey(RowKeys.KEY)))
                 && matches(task, keyRow, discardedTaskKey.record.getContentDigest(), /* callId= */ 0);
@@ -72,7 +76,7 @@ final class PredecessorCheck {
 
     /** Returns whether the predecessor was committed and has expired within the grace period. Its ordering key is unknown by then. */
     boolean hasExpired() {
-        return !task.exists() && task.isRetired() && hasNamedTask();
+        return !task.exists() && ((task.isRetired() && hasNamedTask()) || wasDiscarded());
     }
 
     /** Compares all but the ordering key, which neither a digest nor a call ID proves: the caller may know those of any task. */

@@ -124,6 +124,8 @@ public final class OutboxRelay implements AutoCloseable {
                     if (waitForClose()) return;
                 }
                 while (closeSignal.getCount() > 0) runStep(session, sendPage(session));
+                // Order does not depend on the lock, so another relay need not wait for the slowest batch.
+                session.unlock();
                 while (!windows.isEmpty()) runStep(session, /* hasMoreRows= */ false);
             } catch (SQLException | InterruptedException | RuntimeException e) {
                 LOG.warn("The outbox relay has failed, and reconnects unless it is closed", e);

@@ -123,7 +123,7 @@ final class RelaySession implements AutoCloseable {
         }
     }
 
-    /** Returns whether this is now the only active relay. It stays so until it is closed. */
+    /** Returns whether this is now the only active relay. It stays so until {@link #unlock} or its close. */
     boolean tryLock() throws SQLException {
         try (Statement statement = connection.createStatement()) {
             try (ResultSet result = statement.executeQuery("SELECT pg_try_advisory_lock(" + Outbox.RELAY_LOCK
@@ -133,6 +133,12 @@ final class RelaySession implements AutoCloseable {
             }
             statement.execute(TERMINATE_STALLED_RELAY);
             return false;
+        }
+    }
+
+    void unlock() throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SELECT pg_advisory_unlock(" + Outbox.RELAY_LOCK + ")");
         }
     }
 

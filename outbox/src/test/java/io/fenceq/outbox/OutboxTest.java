@@ -239,6 +239,27 @@ class OutboxTest {
     }
 
     @Test
+    void replacesClosingRelayWhileItRetriesRow() throws Exception {
+        Outbox.addTask(connection, queue, createTask("account-1", "refund").withPredecessor(queue, "charge"));
+        Outbox.addTask(connection, queue, createTask("account-2", "first"));
+        var relay = OutboxRelay.start(
+                DATA_SOURCE, ClientOptions.of(List.of(server.getAddress())).withCallTimeout(Duration.ofMinutes(10)));
+        assertEquals(List.of("first"), receiveTaskKeys(1));
+        var closing = new Thread(relay::close);
+        closing.start();
+        try {
+            postgres.waitUntilTrue("SELECT count(*) = 0 FROM pg_locks WHERE locktype = 'advisory'");
+            startRelay();
+            Outbox.addTask(connection, queue, createTask("account-2", "second"));
+
+            assertEquals(List.of("second"), receiveTaskKeys(1));
+        } finally {
+            client.enqueueTask(queue, createTask("account-1", "charge"));
+            closing.join();
+        }
+    }
+
+    @Test
     void relaysOtherAccountWhileOperatorLocksFailingRow() throws Exception {
         Outbox.addTask(connection, "mistyped", createTask("account-1", "charge"));
         try (Connection transaction = beginTransaction();

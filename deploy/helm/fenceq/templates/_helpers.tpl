@@ -22,19 +22,20 @@
 
 {{/* The Job that store.initializeOnUpgrade has started, if the previous revision had that value too. */}}
 {{- define "fenceq.previousRepairJobName" -}}
-{{- $store := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-store" (include "fenceq.name" .)) -}}
-{{- dig "metadata" "annotations" "fenceq.io/repair-job" "" $store -}}
+{{- $service := lookup "v1" "Service" .Release.Namespace (include "fenceq.name" .) -}}
+{{- dig "metadata" "annotations" "fenceq.io/repair-job" "" $service -}}
 {{- end }}
 
 {{/*
 The name of this revision's Job that initializes the store, or nothing. Helm reuses values, so store.initializeOnUpgrade counts
-again only while its previous Job has not succeeded. The Jobs of an earlier installation outlast it, and keep their names.
+again only while its previous Job has not succeeded, and no rollback has deleted that Job's account.
+ The Jobs of an earlier installation outlast it, and keep their names.
 */}}
 {{- define "fenceq.initJobName" -}}
 {{- $isRequested := .Values.store.initializeOnUpgrade -}}
 {{- with include "fenceq.previousRepairJobName" . -}}
 {{- $job := lookup "batch/v1" "Job" $.Release.Namespace . -}}
-{{- $isRequested = and $isRequested $job (not (dig "status" "succeeded" 0 $job)) -}}
+{{- $isRequested = and $isRequested $job (lookup "v1" "ServiceAccount" $.Release.Namespace .) (not (dig "status" "succeeded" 0 $job)) -}}
 {{- end -}}
 {{- if or .Release.IsInstall $isRequested -}}
 {{- range $number := untilStep (int .Release.Revision) (add .Release.Revision 1000 | int) 1 -}}

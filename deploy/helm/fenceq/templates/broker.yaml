@@ -10,6 +10,11 @@ apiVersion: v1
 kind: Service
 metadata:
   {{- include "fenceq.metadata" (dict "root" . "role" "broker" "name" $name) | nindent 2 }}
+  {{- if .Values.store.initializeOnUpgrade }}
+  # No procedure deletes this Service, unlike the store's StatefulSet.
+  annotations:
+    fenceq.io/repair-job: {{ include "fenceq.initJobName" . | default (include "fenceq.previousRepairJobName" .) | quote }}
+  {{- end }}
 spec:
   selector:
     {{- include "fenceq.selectorLabels" $context | nindent 4 }}

@@ -11,11 +11,10 @@
 {{- $claim := (first $existing.spec.volumeClaimTemplates).spec -}}
 {{- $sizes := list $claim.resources.requests.storage (dig "metadata" "annotations" "fenceq.io/storage-size" "" $existing) -}}
 {{- if or (not (has $storage.size $sizes)) (ne $storage.className ($claim.storageClassName | default "")) -}}
-{{- fail (printf "store.storage cannot change from size=%s and className=%q while the StatefulSet %s exists; see \"Grow the volumes\" in docs/kubernetes.md" (first $sizes) ($claim.storageClassName | default "") $existing.metadata.name) -}}
+{{- fail (printf "store.storage cannot change from size=%s and className=%q while the StatefulSet %s exists; set these values, or see \"Grow the volumes\" in docs/kubernetes.md" (first $sizes) ($claim.storageClassName | default "") $existing.metadata.name) -}}
 {{- end -}}
 {{- end -}}
-{{- $jobName := include "fenceq.initJobName" . -}}
-{{- if and $jobName $existing (not (dig "status" "readyReplicas" 0 $existing)) }}
+{{- if and (include "fenceq.initJobName" .) $existing (not (dig "status" "readyReplicas" 0 $existing)) }}
 # No store node is ready without the others, so a rolling update would end after one pod. This hook deletes the StatefulSet,
 # which the upgrade then creates again. The volumes stay.
 apiVersion: apps/v1
@@ -39,9 +38,6 @@ metadata:
   {{- include "fenceq.metadata" $context | nindent 2 }}
   annotations:
     fenceq.io/storage-size: {{ $storage.size | quote }}
-    {{- if .Values.store.initializeOnUpgrade }}
-    fenceq.io/repair-job: {{ $jobName | default (include "fenceq.previousRepairJobName" .) | quote }}
-    {{- end }}
 spec:
   {{- include "fenceq.statefulSetSpec" $context | nindent 2 }}
       containers:

@@ -138,6 +138,14 @@ class HelmManifestsTest {
             runKubectl("get", "job/fenceq-init-" + revision, NAMESPACE_OPTION).assertFailure("not found");
         }
         assertEquals(storeId, readField("statefulset/fenceq-store", "metadata.uid"));
+
+        runKubectl("delete", "statefulset/fenceq-store", "job/fenceq-init-4", NAMESPACE_OPTION)
+                .assertSuccess("deleted");
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART).assertSuccess("deployed");
+        runHelm("rollback", "fenceq", "4").assertSuccess("success");
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART).assertSuccess("deployed");
+        for (String job : List.of("job/fenceq-init-7", "job/fenceq-init-9"))
+            runKubectl("get", job, NAMESPACE_OPTION).assertFailure("not found");
     }
 
     @Test

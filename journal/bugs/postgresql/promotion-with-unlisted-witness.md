@@ -10,6 +10,8 @@ A starting broker that cannot prove a synchronous promotion waits 5 s, because a
 **A gap in that fix,** found by another tester: while an asynchronous standby was disconnected, the record listed only the synchronous one. The returning standby replayed that record, and was accepted during its catch-up with 70 of 120 tasks.
 The number of standbys now only rises, until an operator resets it. A connection that has been silent since another with its name began is not counted, or every reconnection could raise the number.
 
+That tester also ended a refusal with `pg_upgrade`, which resets the timeline. A refusal that no broker can end is now stored. Without one, the upgraded files equal those of an upgraded primary.
+
 **Cost.** A standby that was removed counts until that reset. These lose nothing and now need `store recover`: the promotion of a current asynchronous standby, of a quorum's member, or of a synchronous standby beside an asynchronous one; a synchronous failover after which the standby and all brokers have restarted; a primary
 without a synchronous standby that restarted in standby mode; and `pg_upgrade` while an asynchronous standby was recorded. Each has the same files as a case with a loss. Their tests asserted acceptance, and now assert the refusal.
 Identifying the synchronous standby by its name was rejected, because 0.4.1 had been wrong about names in both directions.

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each new session looks for the last commit of its own {@link Witness} and those in the {@link WitnessFiles}, and stores a
  * {@link LossRecord} if one is missing. After a {@link ServerStart}, no session opens unless the server's identity shows that it has every
- * confirmed commit. That refusal is not stored, because a client that has kept running can still prove the identity. See journal/postgres-loss-detection.md.
+ * confirmed commit. That refusal is not stored while a client that has kept running could still prove the identity. See journal/postgres-loss-detection.md.
  */
 final class DataLossDetector implements Session.Check {
     /** After this time, a witness is assumed to have failed together with the server. */
@@ -121,8 +121,10 @@ final class DataLossDetector implements Session.Check {
                         "only a broker that has kept running can confirm this promoted server" + suffix);
         }
         if (!isConfirmed) {
-            return createLossRefusal(
-                    "its server has been promoted or replaced, and is not known to have been synchronous");
+            // No client can prove this promotion, and pg_upgrade would hide it.
+            if (start.change() == ServerStart.Change.PROMOTION && !start.hasOnlySynchronousStandbys())
+                LossRecord.recordLoss(session, LossRecord.UNPROVEN_REASON);
+            return createLossRefusal(LossRecord.UNPROVEN_REASON);
         }
         if (missingCount > 0 || start.mayLackUnlistedWitness()) ServerStart.raiseEpochs(session);
         ServerStart.recordVerification(session);

@@ -6,6 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored reason for which all brokers refuse a database until its {@link PostgresRecovery}, and the time of the loss. */
 final class LossRecord {
+    /** Any other reason replaces this one, which shows no loss. */
+    static final String UNPROVEN_REASON =
+            "its server has been promoted or replaced, and is not known to have been synchronous";
+
     /** The session setting with which a recovery writes to a refused database. */
     private static final String RECOVERY_SETTING = "fenceq.is_recovery";
 
@@ -21,8 +25,8 @@ final class LossRecord {
 
     /** The parameters are the reason, and a time that precedes the lost commits if the last stored commit does not. */
     private static final String RECORD_LOSS = """
-            WITH refused AS (UPDATE fenceq.timeline SET loss_reason = ? WHERE loss_reason IS NULL)
-            UPDATE fenceq.verified_start SET lost_after = least(lost_after, %s, %%s) RETURNING lost_after""".formatted(ServerStart.LAST_COMMIT_TIME);
+            WITH refused AS (UPDATE fenceq.timeline SET loss_reason = ? WHERE loss_reason IS NULL OR loss_reason = '%s')
+            UPDATE fenceq.verified_start SET lost_after = least(lost_after, %s, %%s) RETURNING lost_after""".formatted(UNPROVEN_REASON, ServerStart.LAST_COMMIT_TIME);
 
     /**
      * The parameter is the verification time of the server start that confirmed a missing commit. If this database has that

@@ -35,7 +35,7 @@ public final class PostgresStore implements Store {
     private static final int READER_COUNT = 2;
     private static final int CHECKPOINTER_COUNT = 2;
     private static final int MAX_WRITES_PER_TRANSACTION = 8;
-    /** A broker that lacks a connection for this long sends no heartbeat, and so loses its shards. */
+    /** A broker that lacks a connection or its state directory for this long sends no heartbeat, and so loses its shards. */
     private static final long RECONNECT_TIMEOUT_NANOS = 1_500_000_000;
     /** An idle member commits at this interval, so that it detects the loss of other members' commits too. */
     private static final long IDLE_COMMIT_INTERVAL_NANOS = 250_000_000;
@@ -226,14 +226,11 @@ public final class PostgresStore implements Store {
         }
         if (!database.hasMembership()) return;
         List<SessionThread> dataThreads = List.copyOf(threads);
-        BooleanSupplier hasAllConnections =
-                () -> dataThreads.stream().allMatch(thread -> thread.wasConnectedWithin(RECONNECT_TIMEOUT_NANOS));
+        BooleanSupplier canServe =
+                () -> dataThreads.stream().allMatch(thread -> thread.wasConnectedWithin(RECONNECT_TIMEOUT_NANOS))
+                        && (witnessFiles == null || !witnessFiles.isStalledFor(RECONNECT_TIMEOUT_NANOS));
         threads.add(new SessionThread(
-                "membership",
-                url,
-                layout,
-                sessionCheck,
-                session -> membership.pollRepeatedly(session, hasAllConnections)));
+                "membership", url, layout, sessionCheck, session -> membership.pollRepeatedly(session, canServe)));
     }
 
     @Override

@@ -59,6 +59,8 @@ final class WitnessFiles implements AutoCloseable {
             new ThreadPoolExecutor.DiscardOldestPolicy());
 
     private volatile boolean hasSyncFailed;
+    /** Null unless a call of {@link #saveCommit} is in progress. */
+    private volatile @Nullable Long saveStartNanos;
     // Guarded by this.
     private Witness.@Nullable Commit savedCommit;
     private long nextSyncNanos = System.nanoTime();
@@ -94,16 +96,25 @@ final class WitnessFiles implements AutoCloseable {
         if (syncThread.isShutdown()) return;
         Witness.Commit latest = savedCommit != null && savedCommit.number() > commit.number() ? savedCommit : commit;
         savedCommit = latest;
+        saveStartNanos = System.nanoTime();
         try {
             writeFile(latest);
             if (hasSyncFailed) syncFile(latest);
         } catch (IOException e) {
             throw Schema.createRefusal(
                     "cannot write to --state-dir, without which this broker confirms no write: " + e);
+        } finally {
+            saveStartNanos = null;
         }
         if (System.nanoTime() - nextSyncNanos < 0) return;
         nextSyncNanos = System.nanoTime() + SYNC_INTERVAL.toNanos();
         scheduleSync(latest);
+    }
+
+    /** Returns whether the disk has been blocking a write for {@code durationNanos}. */
+    boolean isStalledFor(long durationNanos) {
+        Long startNanos = saveStartNanos;
+        return startNanos != null && System.nanoTime() - startNanos >= durationNanos;
     }
 
     @Override

@@ -20,9 +20,11 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.store.testing.RequiresPostgres;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -190,6 +192,40 @@ class WitnessTest {
         assertEquals(new WriteResult.Committed(1), store.write(createCommit(1, "delayed")));
     }
 
+    /** Opening a FIFO blocks as a stalled disk does. */
+    @Test
+    void leavesMembershipWhileStateDirectoryStalls() throws Exception {
+        BlockingStore observer = clients.connectClient(url, null);
+        var member = new Member("stalled", 1, "127.0.0.1:1", "127.0.0.1:2", false);
+        var observerMember = new Member("observer", 1, "127.0.0.1:3", "127.0.0.1:4", false);
+        store.sendHeartbeatsUntil(member, view -> view.members().contains(member));
+        Path file;
+        try (Stream<Path> paths = Files.walk(stateDirectory)) {
+            file = paths.filter(Files::isRegularFile).findFirst().orElseThrow();
+        }
+        Path fifo = stateDirectory.resolve("fifo");
+        assertEquals(0, new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor());
+        Files.move(fifo, file, StandardCopyOption.ATOMIC_MOVE);
+
+        try {
+            BlockingStore.retryUntil(
+                    () -> {
+                        store.callOnStoreThread(client -> {
+                            client.sendHeartbeat(member, ownView -> {});
+                            return true;
+                        });
+                        return observer.sendHeartbeatsUntil(observerMember, view -> true);
+                    },
+                    view -> !view.members().contains(member));
+        } finally {
+            // Ends the blocked write.
+            try (var unused = new RandomAccessFile(file.toFile(), "rw")) {
+                Files.delete(file);
+            }
+        }
+        assertEquals(new WriteResult.Committed(1), store.write(createCommit(1, "after the stall")));
+    }
+
     /** Until its first commit, a client's own file shows nothing about earlier clients. */
     @Test
     void keepsOldFilesUntilFirstCommit() throws Exception {
@@ -342,6 +378,8 @@ class WitnessTest {
         copy.promote();
 
         clients.assertRefused(url, stateDirectory, "is not known to have been synchronous");
+        // After pg_upgrade, only this would show the promotion.
+        copy.waitUntilTrue("SELECT loss_reason LIKE '%not known to have been synchronous' FROM fenceq.timeline");
         clients.assertRefused(url, laterStateDirectory, "lacks commits that a broker has seen");
         clients.assertRefused(url, stateDirectory, "lacks commits that a broker has seen");
     }

@@ -65,3 +65,18 @@ With the features, all tasks had one of 1,000 fairness keys, and the first 300 q
 
 The medians differ by 8.2%, against a goal of 15%. The third pair differs by 15.4%; its second run had 0.73 cores of steal, and its first none. At this rate a plain task costs far more than at the highest one, where the same added cost would be a larger share.
 In a profile of a broker at 5,000 tasks/s, feeds had 77 of 1,110 samples, limits 49 and fairness keys 31. The limits no longer build a message per lease; that change was not measured alone. The gateway still parses and encodes each event again.
+
+## Tasks that leave early
+
+A cancelled, paused or inheriting task leaves a vacant round, and no index leads to its key's next task. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| One turn per round for the oldest task | It helps only if the key's task is the oldest of the partition, and lets a retry overtake its key. |
+| A second index by key | Exact, but a further row for every task with a key. |
+| Exact ranges of vacant rounds per key | Cancellations in random order need memory per task. |
+| Rank the whole partition again | Each trigger reads the whole backlog, and a threshold relative to its size would miss a small merchant's gap. |
+| Per key, the first vacant round and a count; a scan near the current round moves the later tasks up | Chosen. The count also shows when all rounds up to the key's last are vacant, in any order of removal. Keys without gaps cost nothing. |
+
+The partition's record now keeps the current round even without ranked tasks, because the cache can outlive an eviction.
+Without these changes, `FairnessModelTest` failed in 29 of 30 seeds, and the stricter `FairTurns` in 4 of the simulation's first 200.

@@ -44,3 +44,18 @@ whose turn it is. In the simulation, with 4 partitions per queue on 3 brokers, t
 | A limited partition of a lower priority holds a credit from its first miss on | Under a shared limit, that queue got 3 leases instead of none. Its permit needs three round trips, and had expired before each next turn. |
 
 Two seeds of `chaos` that had failed then passed, and six still failed on saturated CPUs. **Wrong guess:** that the wait for a higher priority's permit was the main cause. In a simulation of four limited queues beside one of low priority, it cost that queue at most 7%.
+
+## Each share has its own rotation
+
+The rule above left the highest priority in the regular order, where its turns were not counted and moved the others. So the lower share shrank with the number of urgent partitions, and an owner with both kinds
+[never got a lower turn](bugs/dispatch/low-priority-starves-beside-high.md). Now, while priorities differ, every turn is counted, the highest priority is served only from its own rotation, and the regular order skips it.
+
+| Option | Decision |
+|---|---|
+| Serve the highest priority from the regular order whenever it is first there, to keep the preference for local owners | Rejected by reasoning: an owner with both kinds moves to the end at each lower turn, so with many other owners its urgent tasks would never be first. |
+| Count a lease of a missed turn when it happens | Rejected by reasoning: all lower partitions miss in a row before the first is counted, and then get their leases in a burst. |
+| Count a turn when it becomes owed | Chosen. |
+
+With an exact eighth, a new worker at the lower queue's owner gave that queue 32 of 200 leases, because its first 8 credits were gone before the other owner's announcement arrived. A priority that appears therefore starts with two rounds.
+
+`PriorityModelTest` compares random layouts with the shares. Its bound for a single queue is loose, because the turns go to owners first.

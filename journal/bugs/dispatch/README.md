@@ -22,3 +22,10 @@ Matching tasks with streams and polls. The [journal](../../README.md) lists the 
 - [In a backlog, messages per task grew with the number of brokers](announcements-grow-with-brokers.md)
 - [One store group could hold all worker slots](store-group-holds-worker-slots.md)
 - [Polls of many evicted, rate-limited queues failed](polls-of-evicted-rate-limited-queues.md)
+- [Low priorities starved at the owner of a high one](low-priority-starves-beside-high.md)
+- [After a takeover of a backlog, priorities no longer applied](takeover-ends-priorities.md)
+- [A task that inherited a middle priority starved](middle-inherited-priority-starves.md)
+- [Lowering a queue's priority left its tasks without their successors'](lowered-priority-loses-inheritance.md)
+- [A fairness key got any number of turns per round](fairness-key-gets-many-turns.md)
+- [A cancelled batch left its fairness key without turns](cancelled-batch-starves-fairness-key.md)
+- [Tasks without a fairness key starved, or overtook their backlog](tasks-without-fairness-key-miss-turns.md)

@@ -139,10 +139,16 @@ public final class Simulation {
             Map<ErrorCode, Integer> errorCounts = cluster.getCheckers().getEnqueueErrorCounts();
             checkInvariant(errorCounts.isEmpty(), "enqueues failed in a rolling restart: %s", errorCounts);
         }
+        scheduler.runFor(SETTLING_NANOS);
+        cluster.getCheckers().startStarvationCheck();
         if (profile != Profile.ALL_FAULTS) {
-            scheduler.runFor(SETTLING_NANOS);
-            cluster.getCheckers().startStarvationCheck();
             workload.checkSaturation();
+            awaitDrain(workload);
+        }
+        // Turns go to owners first, so dozens of partitions at one owner are known to fall behind. See
+        // docs/known-issues.md.
+        if (!hasSplits) {
+            workload.startLimitedBacklogs();
             awaitDrain(workload);
         }
         return new Result(

@@ -11,6 +11,7 @@ import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -58,6 +59,35 @@ class FairnessScenarioTest {
         if (hasTakeover) scenario.crashOwner();
         assertEquals(hasTakeover ? "-aba-ba---" : "a-ba-ba---", completeTasks(10));
         assertEquals("-".repeat(15), completeTasks(15));
+    }
+
+    @Test
+    void keepsLaterTasksWithoutKeysBehindTheirBacklog() {
+        enqueueTasks("-".repeat(10) + "aa--");
+        assertEquals(
+                List.of("-7", "-8", "-9", "-12", "-13"),
+                scenario.drainTaskKeys().subList(9, 14));
+    }
+
+    @Test
+    void servesTaskWithoutKeyBesideEarlierTasksThatBecomeReadyLater() {
+        enqueueTaskWithoutKeyBehindDelayedBatch();
+        assertEquals("aaa", completeTasks(3));
+        scenario.scheduler.runFor(SECOND);
+        assertTrue(completeTasks(2).contains("-"));
+    }
+
+    @Test
+    void keepsTasksWithoutKeysInOrderWhileAScanLooksForTheFirst() {
+        enqueueTaskWithoutKeyBehindDelayedBatch();
+        enqueueTasks("-");
+
+        List<String> taskKeys = scenario.drainTaskKeys();
+
+        KnownIssue.expectFailure(
+                "is overtaken",
+                () -> assertTrue(
+                        taskKeys.indexOf("-30") < taskKeys.indexOf("-31"), "the first is overtaken: " + taskKeys));
     }
 
     /** The enqueues of "a" wait apart from the others, and some atomic batches follow both kinds. */
@@ -126,6 +156,16 @@ class FairnessScenarioTest {
         successor.getEnqueueTaskBuilder().setOrderingKey("a3");
         assertTrue(scenario.call(scenario.getOwner(), successor).hasEnqueueTask());
         assertEquals("aaaab", completeTasks(5));
+    }
+
+    private void enqueueTaskWithoutKeyBehindDelayedBatch() {
+        for (int index = 0; index < 30; index++) {
+            Request.Builder enqueue = createEnqueue("a");
+            enqueue.getEnqueueTaskBuilder().setDelayMillis(10_000);
+            scenario.callSuccessfully(enqueue);
+        }
+        enqueueTasks("-");
+        scenario.scheduler.runFor(11 * SECOND);
     }
 
     private Request.Builder createEnqueue(String fairnessKey) {

@@ -92,6 +92,26 @@ class PriorityScenarioTest {
         assertEquals(List.of(PAYOUTS + 15, PAYOUTS + 35, REFUNDS + 0), handledTaskKeys.subList(0, 3));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inheritsPriorityOnceItsOwnQueuesHasFallen(boolean hasTakeover) {
+        createQueue(PAYOUTS, "bank", QueueSettings.newBuilder().setPriority(5));
+        createQueue(REFUNDS, "bank", QueueSettings.newBuilder().setPriority(5));
+        enqueueTasks(PAYOUTS, 40, index -> "account" + index);
+        enqueueTasks(REFUNDS, 1, index -> "account39");
+        Request.Builder update = Request.newBuilder();
+        update.getUpdateQueueBuilder().setQueue(PAYOUTS).getSettingsBuilder().setPriority(0);
+
+        scenario.callSuccessfully(update);
+        if (hasTakeover) {
+            scenario.crashOwner();
+            completeTasks(1);
+        }
+
+        scenario.runUntil(() -> scenario.getRecord(PAYOUTS + 39).getInheritedPriority() == 5);
+        assertEquals(PAYOUTS + 39, pollTasks().get(0).getTaskKey());
+    }
+
     @Test
     void doesNotBypassPauseOfPredecessorsQueue() {
         createBacklogWithRefund();

@@ -37,6 +37,7 @@ class RateLimitStarvationScenarioTest {
     private Scenario scenario;
     private long handlerNanos;
     private boolean isPollingStopped;
+    private boolean isLagAllowed = true;
 
     @ParameterizedTest(name = "rate={0}, handlerMillis={1}, isStream={2}")
     @CsvSource({"1, 400, true", "1, 400, false", "3, 400, true", "0.2, 1500, true", "1, 3000, false"})
@@ -88,6 +89,15 @@ class RateLimitStarvationScenarioTest {
         assertTrue(handledQueues.contains(REFUNDS), handledQueues::toString);
     }
 
+    @Test
+    void keepsUpWithItsTurnsBesideAQueueWithAFreeWorker() {
+        isLagAllowed = false;
+        scenario = new Scenario(1, 3);
+        createQueuesOfOneLimit(1, 0);
+
+        KnownIssue.expectFailure("is behind its turns", () -> runBusyWorker(400, /* isStream= */ true));
+    }
+
     @ParameterizedTest(name = "handlerMillis={0}")
     @ValueSource(ints = {15_000, 320_000})
     void servesEveryQueueOfRarePolls(int handlerMillis) {
@@ -128,6 +138,7 @@ class RateLimitStarvationScenarioTest {
     private void startBusyWorker(int handlerMillis, boolean isStream) {
         handlerNanos = handlerMillis * MILLI;
         scenario.createQueueWithTasks(PAYOUTS, 1, QueueSettings.newBuilder(), TASK_COUNT);
+        scenario.cluster.getCheckers().setLagAllowed(isLagAllowed);
         scenario.cluster.getCheckers().startStarvationCheck();
         if (isStream) startStream();
         else pollRepeatedly();

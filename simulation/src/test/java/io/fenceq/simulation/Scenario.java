@@ -46,7 +46,7 @@ final class Scenario {
     /** ID blocks of 2, no row cache, index pages of 2 rows, and placement that reacts to 20 requests/s. */
     private static final BrokerOptions OPTIONS = createOptions(/* cacheBytes= */ 0);
 
-    final Scheduler scheduler = new Scheduler(42, null);
+    final Scheduler scheduler;
     final SimulatedCluster cluster;
     final SimulatedStore store;
 
@@ -69,12 +69,17 @@ final class Scenario {
     }
 
     Scenario(int brokerCount, int shardCount, int storeGroupCount, BrokerOptions options) {
-        cluster = new SimulatedCluster(
-                scheduler, new SimulatedCluster.Topology(brokerCount, shardCount, storeGroupCount, options));
+        this(42, new SimulatedCluster.Topology(brokerCount, shardCount, storeGroupCount, options));
+    }
+
+    /** {@code seed} determines the latencies, and each broker's number of threads. */
+    Scenario(long seed, SimulatedCluster.Topology topology) {
+        scheduler = new Scheduler(seed, null);
+        cluster = new SimulatedCluster(scheduler, topology);
         store = cluster.getStore();
         runUntil(() -> cluster.isSettled()
-                && cluster.getBrokers().get(0).getCore().getStatus().members().size() == brokerCount);
-        createQueue(getOwner(), shardCount);
+                && cluster.getBrokers().get(0).getCore().getStatus().members().size() == topology.brokerCount());
+        createQueue(getOwner(), topology.shardCount());
     }
 
     static BrokerOptions createOptions(long cacheBytes) {

@@ -2,6 +2,7 @@ package io.fenceq.simulation;
 
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.protocol.v1.LeasedTask;
@@ -65,6 +66,22 @@ class StarvationCheckerScenarioTest {
 
         assertEquals(NO_VIOLATION, countHandOutsUntilViolation(createHandOut(Scenario.QUEUE)));
         assertEquals(51, countHandOutsUntilViolation(createHandOut(REFUNDS)));
+    }
+
+    @Test
+    void reportsQueueThatFallsBehindBetweenItsLeases() {
+        scenario.createQueueWithTasks(PAYOUTS, 1, QueueSettings.newBuilder(), 10);
+        Checkers checkers = scenario.cluster.getCheckers();
+        checkers.startStarvationCheck();
+
+        Violation violation = assertThrows(Violation.class, () -> {
+            for (int count = 1; count <= 200; count++) {
+                checkers.checkTurns("worker", List.of(PAYOUTS), createHandOut(Scenario.QUEUE));
+                scenario.scheduler.runFor(25 * MILLI);
+                if (count % 25 == 0) scenario.leaseTaskForAnHour(PAYOUTS);
+            }
+        });
+        assertTrue(violation.toString().contains("queue=payouts starves"), violation::toString);
     }
 
     private static LeasedTask createHandOut(String queue) {

@@ -186,8 +186,9 @@ public final class WorkScheduler {
      * start and end. Otherwise {@code dispatchAction} runs at the queue's next turn, and asks again.
      */
     public boolean admitHandOut(long queueId, int shard, Runnable dispatchAction) {
-        if (remainingHandOutsOfTurn > 0 && hasCapacity()) {
-            remainingHandOutsOfTurn--;
+        // A needless wait would give the partition's credit to another one, whatever their priorities.
+        if ((remainingHandOutsOfTurn > 0 || flowsByServedCost.isEmpty()) && hasCapacity()) {
+            remainingHandOutsOfTurn = Math.max(0, remainingHandOutsOfTurn - 1);
             return true;
         }
         HandOutFlow flow = handOutFlowsByQueueId.computeIfAbsent(queueId, HandOutFlow::new);

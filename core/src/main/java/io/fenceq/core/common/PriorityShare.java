@@ -11,8 +11,9 @@ public final class PriorityShare {
         return priorityTurnCount < TURNS_PER_ROUND - 1;
     }
 
-    public void endPriorityTurns() {
-        priorityTurnCount = TURNS_PER_ROUND - 1;
+    /** The regular order has had a turn without knowing of a higher priority, which therefore starts with an additional round. */
+    public void recordUncontestedTurn() {
+        priorityTurnCount = 1 - TURNS_PER_ROUND;
     }
 
     public void recordTurn(boolean isPriorityTurn) {

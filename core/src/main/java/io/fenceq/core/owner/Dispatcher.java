@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -274,11 +273,14 @@ final class Dispatcher {
         }
         PriorityTurns priorityTurns = subscription.priorityTurns;
         int maxPriority = isSlow ? 0 : priorityTurns.findMaxPriority();
-        boolean isOutranked = maxPriority > 0
-                && requireNonNull(selector.findReadyPartition(false)).readyTasks.getPriority() < maxPriority;
         Pull.Turn turn = maxPriority == 0 ? Pull.Turn.UNDECIDED : pull.getPull().getTurn();
-        if (turn == Pull.Turn.LOWER_PRIORITIES) priorityTurns.share.endPriorityTurns();
-        boolean isPriorityTurn = isOutranked && priorityTurns.share.isPriorityTurn();
+        boolean hasLowerPriorities = priorityTurns.hasLowerPriorities(selector, maxPriority);
+        boolean isPriorityTurn = hasLowerPriorities && priorityTurns.isPriorityTurn(turn);
+        if (hasLowerPriorities && !isPriorityTurn) {
+            Selector lowerSelector = priorityTurns.skipHighestPriority(maxPriority);
+            if (lowerSelector == null) isPriorityTurn = true;
+            else selector = lowerSelector;
+        }
         QueuePartition partition =
                 isPriorityTurn ? priorityTurns.rotatePartitions(maxPriority) : selector.rotatePartitions(isSlow);
         if (partition == null) return false;
@@ -288,13 +290,16 @@ final class Dispatcher {
         // The next turn of a lower priority is so far away that a permit would expire before it.
         if (partition.hasRateLimit()
                 && !isPriorityTurn
-                && (isOutranked || pull.getPull().getTurn() == Pull.Turn.LOWER_PRIORITIES))
+                && (hasLowerPriorities || pull.getPull().getTurn() == Pull.Turn.LOWER_PRIORITIES))
             missedTurns.skipFirstMiss(partition);
+        boolean wasOwed = subscription.missedTurns.isOwed(partition);
         boolean isUsed = serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull);
         if (isUsed) missedTurns.removePartition(partition);
-        // The gateway has counted the turns that it gave to the highest priority.
-        boolean isCounted = isUsed && !(isPriorityTurn && turn == Pull.Turn.HIGHEST_PRIORITY);
-        if (isOutranked && isCounted) priorityTurns.share.recordTurn(isPriorityTurn);
+        // A turn that is owed becomes a lease later, outside the share. The gateway has counted the turns that it
+        // decided.
+        boolean isCounted = isUsed || (!wasOwed && subscription.missedTurns.isOwed(partition));
+        if (hasLowerPriorities && isCounted && turn == Pull.Turn.UNDECIDED)
+            priorityTurns.share.recordTurn(isPriorityTurn);
         return true;
     }
 

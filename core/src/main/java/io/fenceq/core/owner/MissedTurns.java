@@ -33,6 +33,10 @@ final class MissedTurns {
 
         private boolean holdsWholePull;
 
+        boolean isOwed(QueuePartition partition) {
+            return !partitions.isEmpty() && partitions.contains(partition);
+        }
+
         /** A pull has ended at a size limit or a poll's deadline, so the next one is held before it has any task. */
         void recordEarlyPullEnd() {
             holdsWholePull = !partitions.isEmpty();

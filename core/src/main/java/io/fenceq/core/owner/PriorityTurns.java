@@ -1,10 +1,12 @@
 package io.fenceq.core.owner;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.PriorityLevels;
 import io.fenceq.core.common.PriorityShare;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.Pull;
 import io.fenceq.core.shard.partition.QueuePartition;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class PriorityTurns {
     /** Bounds the time for which one missed turn keeps credits from lower priorities. */
     private static final long MAX_WAIT_NANOS = 20 * MILLISECOND;
+
+    /** Bounds the work for one turn. The next turn continues the search. */
+    private static final int MAX_SKIPPED_PARTITIONS = 64;
 
     final PriorityShare share = new PriorityShare();
 
@@ -54,6 +59,32 @@ final class PriorityTurns {
             selectors.setPriority(selector, priority);
         }
         return Math.max(selectors.getMaxPriority(), awaitedPartition == null ? 0 : awaitedPriority);
+    }
+
+    /** {@code nextSelector} has the next regular turn, and {@code maxPriority} is from {@link #findMaxPriority}. */
+    boolean hasLowerPriorities(Selector nextSelector, int maxPriority) {
+        return maxPriority > 0
+                && (isOutranked(nextSelector, maxPriority) || subscription.hasLowerPriorities(maxPriority));
+    }
+
+    boolean isPriorityTurn(Pull.Turn turn) {
+        return turn == Pull.Turn.UNDECIDED ? share.isPriorityTurn() : turn == Pull.Turn.HIGHEST_PRIORITY;
+    }
+
+    /** Advances the regular round-robin to a partition below {@code maxPriority}, and returns its selector or null. */
+    @Nullable
+    Selector skipHighestPriority(int maxPriority) {
+        for (int count = 0; count < MAX_SKIPPED_PARTITIONS; count++) {
+            Selector selector = subscription.findReadySelector(false);
+            if (selector == null || isOutranked(selector, maxPriority)) return selector;
+            if (selector.hasPartitionBelow(maxPriority)) selector.rotatePartitions(false);
+            else subscription.rotateSelector(selector);
+        }
+        return null;
+    }
+
+    private static boolean isOutranked(Selector selector, int maxPriority) {
+        return requireNonNull(selector.findReadyPartition(false)).readyTasks.getPriority() < maxPriority;
     }
 
     /** Returns the next partition of {@code priority}, from {@link #findMaxPriority}, or null if that is only awaited. */

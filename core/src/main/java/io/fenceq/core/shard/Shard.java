@@ -20,6 +20,7 @@ import io.fenceq.core.shard.partition.PartitionOperations;
 import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
 import io.fenceq.core.shard.partition.Partitions;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.partition.ReadyScan;
 import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.row.DataLossRow;
 import io.fenceq.core.shard.row.FormatRow;
@@ -285,6 +286,11 @@ public final class Shard {
                     if (!isWaiting()) onLoaded.run();
                 }
             });
+        }
+
+        @Override
+        public void startScan(QueuePartition partition, ReadyScan scan) {
+            operations.execute(new ReadyScanOperation(Shard.this, partition, scan));
         }
 
         @Override

@@ -114,6 +114,11 @@ public final class Checkers {
         fairTurns.start();
     }
 
+    /** Bounds only the time between a queue's leases, for a scenario in which it is known to fall behind its turns. */
+    public void setLagAllowed(boolean isAllowed) {
+        noStarvedQueue.allowsLag = isAllowed;
+    }
+
     /** {@code selectors} are those of the stream or the poll that has received {@code handOut}. */
     public void checkTurns(String clientName, List<String> selectors, LeasedTask handOut) {
         noStarvedQueue.checkTurns(clientName, selectors, handOut);

@@ -24,8 +24,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * While a worker receives tasks, every queue that it subscribes to and that has ready tasks leases one within a bounded
- * time, and so does each of its partitions. A fault can keep a queue's owner from the worker, so this is checked only from {@link #start} on.
+ * While a worker receives tasks, every queue that it subscribes to and that has ready tasks keeps up with its turns, and so does each
+ * of its partitions. A lease makes up for one turn only, so a task's age is bounded by the number of tasks before it. A fault can keep a
+ * queue's owner from the worker, so this is checked only from {@link #start} on.
  */
 final class NoStarvedQueue implements Invariant {
     /** A queue starves once it has waited this long, and one worker has received this many tasks meanwhile. */
@@ -35,6 +36,11 @@ final class NoStarvedQueue implements Invariant {
 
     /** A partition may wait for this many more with each other partition of its queue. */
     private static final int HAND_OUTS_PER_PARTITION = 10;
+
+    /** A lease makes up for this many hand-outs per partition that takes turns, and for the time that a permit needs. */
+    private static final int HAND_OUTS_PER_TURN = 2;
+
+    private static final long NANOS_PER_TURN = 100 * MILLI;
 
     /** The hand-outs that a wait counts. A reached maxLeased excuses only those that did not take one of its permits. */
     private enum Competitors {
@@ -47,10 +53,28 @@ final class NoStarvedQueue implements Invariant {
     private record Scope(long queueId, @Nullable CommittedShard shard) {}
 
     /**
-     * The period in which a scope has had ready tasks and no lease. It counts hand-outs by the client's name: all of them, and those
-     * of a higher priority.
+     * How far a scope with ready tasks is behind its turns. It counts hand-outs by the client's name: all of them, and those of a
+     * higher priority.
      */
-    private record Wait(long startNanos, Multiset<String> clientNames, Multiset<String> higherPriorityClientNames) {}
+    private static final class Wait {
+        final Multiset<String> clientNames = HashMultiset.create();
+        final Multiset<String> higherPriorityClientNames = HashMultiset.create();
+        long startNanos;
+
+        Wait(long startNanos) {
+            this.startNanos = startNanos;
+        }
+
+        void removeTurns(int turnCount) {
+            for (String name : List.copyOf(clientNames.elementSet())) {
+                int higherCount = higherPriorityClientNames.count(name);
+                int removedCount = turnCount + Math.min(higherCount, turnCount * (PriorityShare.TURNS_PER_ROUND - 1));
+                clientNames.remove(name, removedCount);
+                higherPriorityClientNames.setCount(
+                        name, Math.min(clientNames.count(name), Math.max(0, higherCount - removedCount + turnCount)));
+            }
+        }
+    }
 
     private record Lease(long queueId, long taskId, int attempt) {}
 
@@ -59,6 +83,9 @@ final class NoStarvedQueue implements Invariant {
     private final Table<Scope, Competitors, Wait> waits = HashBasedTable.create();
     private final Map<Lease, Integer> inheritedPrioritiesByLease = new HashMap<>();
     private boolean isStarted;
+
+    /** If set, a lease makes up for all earlier turns. */
+    boolean allowsLag;
 
     NoStarvedQueue(CommittedState state, Scheduler scheduler) {
         this.state = state;
@@ -74,13 +101,31 @@ final class NoStarvedQueue implements Invariant {
         for (AppliedCommit.TaskChange change : commit.changes()) {
             if (!change.hasNewAttempt()) continue;
             TaskRecord task = change.after();
-            waits.rowMap().remove(new Scope(task.getQueueId(), null));
-            waits.rowMap().remove(new Scope(task.getQueueId(), commit.shard()));
+            recordLease(change.task().getCurrentQueue(), new Scope(task.getQueueId(), null));
+            recordLease(change.task().getCurrentQueue(), new Scope(task.getQueueId(), commit.shard()));
             int priority = change.before().getInheritedPriority();
             if (priority > 0)
                 inheritedPrioritiesByLease.put(
                         new Lease(task.getQueueId(), task.getTaskId(), task.getAttempt()), priority);
         }
+    }
+
+    private void recordLease(QueueDescriptor queue, Scope scope) {
+        if (allowsLag) waits.rowMap().remove(scope);
+        if (!waits.containsRow(scope)) return;
+        int partitionCount = state.shards.stream()
+                .mapToInt(shard -> shard.partitionsByQueueId.size())
+                .sum();
+        long turnNanos = countSharingPartitions(queue, scope) * (NANOS_PER_TURN + computePermitIntervalNanos(queue));
+        for (Wait wait : waits.row(scope).values()) {
+            wait.removeTurns(HAND_OUTS_PER_TURN * partitionCount);
+            wait.startNanos = Math.min(scheduler.getTimeNanos(), wait.startNanos + turnNanos);
+        }
+    }
+
+    /** A partition shares the turns and the permits of its queue with the other partitions. */
+    private static long countSharingPartitions(QueueDescriptor queue, Scope scope) {
+        return scope.shard == null ? 1 : queue.getGroup().getPartitionCount();
     }
 
     /** {@code selectors} are those of the stream or the poll that has received {@code handOut}. */
@@ -94,11 +139,8 @@ final class NoStarvedQueue implements Invariant {
                 if (!Selectors.includesSelector(selectors, queue.getName())
                         || !isCompetitor(source, queue, competitors)) continue;
                 for (Scope scope : readyScopes) {
-                    Wait wait = waits.row(scope)
-                            .computeIfAbsent(
-                                    competitors,
-                                    key -> new Wait(
-                                            scheduler.getTimeNanos(), HashMultiset.create(), HashMultiset.create()));
+                    Wait wait =
+                            waits.row(scope).computeIfAbsent(competitors, key -> new Wait(scheduler.getTimeNanos()));
                     wait.clientNames.add(clientName);
                     if (priority > queue.getSettings().getPriority()) wait.higherPriorityClientNames.add(clientName);
                     checkWait(queue, scope, wait, clientName, handOut);
@@ -109,15 +151,14 @@ final class NoStarvedQueue implements Invariant {
 
     private void checkWait(QueueDescriptor queue, Scope scope, Wait wait, String clientName, LeasedTask handOut) {
         long waitNanos = scheduler.getTimeNanos() - wait.startNanos;
-        // A partition shares the turns and the permits of its queue with the other partitions.
-        long factor = scope.shard == null ? 1 : queue.getGroup().getPartitionCount();
+        long factor = countSharingPartitions(queue, scope);
         long maxTurnCount = MAX_OTHER_HAND_OUTS + (factor - 1) * HAND_OUTS_PER_PARTITION;
         // Each task of a higher priority that this worker receives can extend one turn to a round.
         long roundCount = Math.min(maxTurnCount, wait.higherPriorityClientNames.count(clientName));
         checkInvariant(
                 wait.clientNames.count(clientName) <= maxTurnCount + roundCount * (PriorityShare.TURNS_PER_ROUND - 1)
                         || waitNanos <= MAX_WAIT_NANOS + factor * computePermitIntervalNanos(queue),
-                "queue=%s starves in shard=%s: it has had ready tasks and no lease for %s ms, in which %s received %s tasks, the last from queue=%s",
+                "queue=%s starves in shard=%s: it is behind its turns by %s ms, and for %s by %s tasks, the last from queue=%s",
                 queue.getName(),
                 scope.shard == null ? "any" : scope.shard.id,
                 waitNanos / MILLI,

@@ -119,18 +119,19 @@ final class Operator {
         submit(request);
     }
 
-    /** Undoes pauses and rate limits, and retries, redrives or cancels every task that would not run by itself. */
-    void repairAll() {
+    /** Undoes pauses and limits unless {@code keepsLimits}, and retries, redrives or cancels every task that would not run by itself. */
+    void repairAll(boolean keepsLimits) {
         for (QueueDescriptor queue : cluster.getState().getQueues()) {
             List<CommittedTask> tasks = cluster.getState().getLiveTasks().stream()
                     .filter(task -> task.getRecord().getQueueId() == queue.getQueueId())
                     .toList();
             QueueSettings settings = queue.getSettings();
-            if (settings.getPaused()
+            boolean needsUpdate = settings.getPaused()
                     || settings.getMaxDispatchPerSecond() > 0
                     || settings.getMaxLeased() > 0
                     || !settings.getRateLimit().isEmpty()
-                    || cluster.getState().hasOutdatedPartition(queue)) {
+                    || cluster.getState().hasOutdatedPartition(queue);
+            if (needsUpdate && !keepsLimits) {
                 Request.Builder request = Request.newBuilder();
                 request.getUpdateQueueBuilder()
                         .setQueue(queue.getName())

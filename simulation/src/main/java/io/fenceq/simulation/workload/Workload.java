@@ -3,7 +3,10 @@ package io.fenceq.simulation.workload;
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -20,6 +23,7 @@ public final class Workload {
     private static final long SETUP_TIMEOUT_NANOS = 10 * SECOND;
     private static final long SATURATION_TIMEOUT_NANOS = 2 * SECOND;
     private static final long REPAIR_INTERVAL_NANOS = 200 * MILLI;
+    private static final String SHARED_LIMIT = "provider";
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -33,6 +37,7 @@ public final class Workload {
     private final List<FeedApplication> feedReaders = new ArrayList<>();
     private int clientCount;
     private boolean isStopped;
+    private boolean keepsLimits;
 
     public Workload(SimulatedCluster cluster, Profile profile, boolean areClocksAccurate) {
         this.cluster = cluster;
@@ -112,13 +117,7 @@ public final class Workload {
         if (slotCount >= cluster.getTopology().options().maxLeases()) return;
         workers.forEach(worker -> worker.setHoldingTasks(true));
         for (CreateQueueRequest queue : queueSet.queues) {
-            for (int count = 0; count < slotCount; count++) {
-                callUntilSuccess(Request.newBuilder()
-                        .setEnqueueTask(queueSet.drawTask(queue.getQueue()).toBuilder()
-                                .clearOrderingKey()
-                                .clearDelayMillis()
-                                .clearRunAt()));
-            }
+            for (int count = 0; count < slotCount; count++) enqueueReadyTask(queue.getQueue());
         }
         checkInvariant(
                 scheduler.runUntil(
@@ -129,6 +128,62 @@ public final class Workload {
                         .map(worker -> worker.getNode().getName())
                         .toList());
         workers.forEach(worker -> worker.setHoldingTasks(false));
+    }
+
+    /**
+     * Gives each queue a backlog, a priority and limits, which stay in force while one worker drains it. Each {@code maxLeased} has a
+     * permit per partition. With fewer permits or more workers, partitions are known to fall behind. See docs/known-issues.md.
+     */
+    public void startLimitedBacklogs() {
+        keepsLimits = true;
+        workers.subList(1, workers.size()).forEach(WorkerApplication::shutdown);
+        Request.Builder limit = Request.newBuilder();
+        limit.getSetRateLimitBuilder()
+                .setRateLimit(SHARED_LIMIT)
+                .setMaxDispatchPerSecond(scheduler.drawElement(List.of(0, 200)))
+                .setMaxLeased(scheduler.drawElement(List.of(1, 3))
+                        * queueSet.queues.stream()
+                                .mapToInt(this::countPartitions)
+                                .sum());
+        callUntilSuccess(limit);
+        for (CreateQueueRequest queue : queueSet.queues) {
+            Request.Builder update = Request.newBuilder();
+            update.getUpdateQueueBuilder()
+                    .setQueue(queue.getQueue())
+                    .getSettingsBuilder()
+                    .setPaused(true)
+                    .setPriority(queueSet.drawPriority())
+                    .setMaxLeased(scheduler.drawElement(List.of(0, 0, 1, 2, 10)) * countPartitions(queue))
+                    .setMaxDispatchPerSecond(scheduler.drawElement(List.of(0, 0, 0, 50, 500)))
+                    .setRateLimit(scheduler.drawChance(0.3) ? SHARED_LIMIT : "");
+            callUntilSuccess(update);
+        }
+        for (CreateQueueRequest queue : queueSet.queues) {
+            for (int count = scheduler.drawElement(List.of(5, 20, 20, 100)); count > 0; count--)
+                enqueueReadyTask(queue.getQueue());
+        }
+        for (CreateQueueRequest queue : queueSet.queues) {
+            Request.Builder resume = Request.newBuilder();
+            resume.getUpdateQueueBuilder()
+                    .setQueue(queue.getQueue())
+                    .getSettingsBuilder()
+                    .setPaused(false);
+            callUntilSuccess(resume);
+        }
+    }
+
+    private int countPartitions(CreateQueueRequest queue) {
+        QueueDescriptor descriptor = requireNonNull(Iterables.find(
+                cluster.getState().getQueues(), other -> other.getName().equals(queue.getQueue())));
+        return cluster.getState().getGroup(descriptor).getPartitionCount();
+    }
+
+    private void enqueueReadyTask(String queue) {
+        callUntilSuccess(Request.newBuilder()
+                .setEnqueueTask(queueSet.drawTask(queue).toBuilder()
+                        .clearOrderingKey()
+                        .clearDelayMillis()
+                        .clearRunAt()));
     }
 
     private void startFeeds() {
@@ -173,7 +228,7 @@ public final class Workload {
     }
 
     private void repairPeriodically() {
-        operator.repairAll();
+        operator.repairAll(keepsLimits);
         scheduler.schedule(REPAIR_INTERVAL_NANOS, this::repairPeriodically);
     }
 }

@@ -1,7 +1,9 @@
 package io.fenceq.core.gateway.dispatch;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.core.common.PriorityLevels;
 import io.fenceq.core.common.PriorityShare;
 import io.fenceq.core.gateway.routing.OwnerLink;
@@ -11,6 +13,7 @@ import io.fenceq.core.proto.CreditRequest;
 import io.fenceq.core.proto.PollOffer;
 import io.fenceq.core.proto.Pull;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -80,6 +83,8 @@ public final class WorkerPool {
     private final Set<OwnerCredits> preferredOwners = new LinkedHashSet<>();
     // The announcing owners whose tasks have a priority.
     private final PriorityLevels<OwnerCredits> priorityOwners = new PriorityLevels<>();
+    // The announcing owners that also have tasks below their highest priority.
+    private final Set<OwnerCredits> multiPriorityOwners = new HashSet<>();
     private final PriorityShare priorityShare = new PriorityShare();
     // The owners that have announced only tasks of slow store groups. They are in neither set above.
     private final Set<OwnerCredits> slowOwners = new LinkedHashSet<>();
@@ -273,7 +278,7 @@ public final class WorkerPool {
                     : findSessionForSlowTasks();
             isSlowTurn = slowSession != null;
             if (slowSession != null) {
-                answerAnnouncement(slowSession, slowOwners.iterator().next(), slowOwners.size());
+                answerAnnouncement(slowSession, rotateSlowOwners(), slowOwners.size());
             } else if (announcingOwners.isEmpty()) {
                 return;
             } else {
@@ -282,26 +287,50 @@ public final class WorkerPool {
         }
     }
 
-    private OwnerCredits chooseAnnouncingOwner() {
-        boolean isFairTurn = (answerCount + 1) % PULLS_PER_FAIR_TURN == 0 || preferredOwners.isEmpty();
-        OwnerCredits owner =
-                (isFairTurn ? announcingOwners : preferredOwners).iterator().next();
-        if (needsLowerTurn(owner)) {
-            boolean isPriorityTurn = priorityShare.isPriorityTurn();
-            priorityShare.recordTurn(isPriorityTurn);
-            if (isPriorityTurn) owner = priorityOwners.rotateFirst();
-            owner.turn = isPriorityTurn ? Pull.Turn.HIGHEST_PRIORITY : Pull.Turn.LOWER_PRIORITIES;
-            if (isPriorityTurn) return owner;
-        }
-        answerCount++;
+    private OwnerCredits rotateSlowOwners() {
+        OwnerCredits owner = slowOwners.iterator().next();
+        moveToLast(slowOwners, owner);
         return owner;
     }
 
-    /** While all owners have the highest priority, each divides its own turns. */
-    private boolean needsLowerTurn(OwnerCredits owner) {
+    /** The highest priority has a rotation of its own, so its turns cost no owner its position in the regular order. */
+    private OwnerCredits chooseAnnouncingOwner() {
+        boolean isFairTurn = (answerCount + 1) % PULLS_PER_FAIR_TURN == 0 || preferredOwners.isEmpty();
+        Set<OwnerCredits> candidates = isFairTurn ? announcingOwners : preferredOwners;
+        OwnerCredits owner = candidates.iterator().next();
+        if (needsPriorityTurns()) {
+            boolean isPriorityTurn = priorityShare.isPriorityTurn();
+            priorityShare.recordTurn(isPriorityTurn);
+            owner = isPriorityTurn
+                    ? priorityOwners.rotateFirst()
+                    : requireNonNull(
+                            Iterables.find(Iterables.concat(candidates, announcingOwners), this::needsLowerTurn));
+            owner.turn = isPriorityTurn ? Pull.Turn.HIGHEST_PRIORITY : Pull.Turn.LOWER_PRIORITIES;
+            if (isPriorityTurn) return owner;
+        } else if (priorityOwners.getMaxPriority() == 0) {
+            // The announcement of a ready task with a priority may be on its way.
+            priorityShare.recordUncontestedTurn();
+        }
+        answerCount++;
+        moveToLast(announcingOwners, owner);
+        moveToLast(preferredOwners, owner);
+        return owner;
+    }
+
+    /** While all owners have the highest priority and lower ones, each divides its own turns. */
+    private boolean needsPriorityTurns() {
         int maxPriority = priorityOwners.getMaxPriority();
-        return owner.priority < maxPriority
-                || (owner.hasLowerPriorities && priorityOwners.countElements(maxPriority) < announcingOwners.size());
+        return maxPriority > 0
+                && (priorityOwners.countElements(maxPriority) < announcingOwners.size()
+                        || (!multiPriorityOwners.isEmpty() && multiPriorityOwners.size() < announcingOwners.size()));
+    }
+
+    private boolean needsLowerTurn(OwnerCredits owner) {
+        return owner.priority < priorityOwners.getMaxPriority() || owner.hasLowerPriorities;
+    }
+
+    private static void moveToLast(Set<OwnerCredits> owners, OwnerCredits owner) {
+        if (owners.remove(owner)) owners.add(owner);
     }
 
     private void answerAnnouncement(Session session, OwnerCredits owner, int ownerCount) {
@@ -313,10 +342,6 @@ public final class WorkerPool {
                 maxSlowCredits > 0 ? Math.min(credits, maxSlowCredits) : credits,
                 false,
                 maxSlowCredits > 0);
-        announcingOwners.remove(owner);
-        preferredOwners.remove(owner);
-        priorityOwners.remove(owner);
-        slowOwners.remove(owner);
         setAnnouncedTasks(owner, Math.max(0, owner.announcedTasks - credits));
     }
 
@@ -357,6 +382,8 @@ public final class WorkerPool {
         priorityOwners.setPriority(owner, taskCount > 0 ? owner.priority : 0);
         if (taskCount > 0) announcingOwners.add(owner);
         else announcingOwners.remove(owner);
+        if (taskCount > 0 && owner.hasLowerPriorities) multiPriorityOwners.add(owner);
+        else multiPriorityOwners.remove(owner);
         if (taskCount > 0 && owner.isPreferred) preferredOwners.add(owner);
         else preferredOwners.remove(owner);
     }

@@ -705,7 +705,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         TaskState previousState = task.getState();
         task.markChanged();
         switch (previousState) {
-            case READY -> partition.readyTasks.removeTask(task);
+            case READY -> partition.readyTasks.removeTask(task, /* isLeased= */ state == TaskState.LEASED);
             case DELAYED, SCHEDULED -> deadlines.removeDelayedTask(task);
             case LEASED -> deadlines.removeLease(task);
             default -> {}

@@ -16,8 +16,13 @@ import io.fenceq.core.shard.row.TaskRow;
  * <p>Invariant: no task joins the current round or an earlier one, so every round ends, however many new keys arrive.
  */
 final class FairTasks {
-    final ReadyIndex index;
+    private static final long EMPTY_KEY_HASH = hashKey(new byte[0]);
 
+    final ReadyIndex index;
+    final UnrankedTasks unrankedTasks;
+
+    private final QueuePartition partition;
+    private final RoundGaps gaps = new RoundGaps(this);
     private final FairnessKeyCache lastRounds;
 
     /** Separates the cache's entries from those of other partitions and tenures. */
@@ -27,11 +32,13 @@ final class FairTasks {
     private long lastKeyHash;
     private long lastRound;
 
-    /** The tasks without a round, which were ready before the first fairness key arrived, have one turn per round. */
-    boolean isUnrankedTurn;
+    /** No key has had a later round. */
+    private long maxRound;
 
-    FairTasks(QueuePartition partition) {
+    FairTasks(QueuePartition partition, ReadyIndex allTasks) {
+        this.partition = partition;
         index = new ReadyIndex(partition, RowKeys.FAIR_READY);
+        unrankedTasks = new UnrankedTasks(partition, allTasks, this);
         lastRounds = partition.partitions.resources.fairnessKeys;
         cacheSalt = Hashing.farmHashFingerprint64()
                 .newHasher()
@@ -42,11 +49,24 @@ final class FairTasks {
                 .asLong();
     }
 
-    /** Gives the task its round, and returns whether it is near the front. */
-    boolean addTask(TaskRow task) {
+    long getCurrentRound() {
+        return currentRound;
+    }
+
+    /** Gives the task its key's next round, and returns whether it is near the front. */
+    boolean appendTask(TaskRow task, long unrankedCount) {
         long keyHash = hashKey(task.record.fairnessKey);
+        long minRound = keyHash == EMPTY_KEY_HASH ? unrankedTasks.getLastRound(unrankedCount) : currentRound;
+        return addTask(task, keyHash, Math.max(minRound, getLastRound(keyHash)) + 1);
+    }
+
+    /** Gives an unranked task the {@code round} that belongs to it. */
+    void rankTask(TaskRow task, long round) {
+        task.isInIndexWindow = addTask(task, EMPTY_KEY_HASH, round);
+    }
+
+    private boolean addTask(TaskRow task, long keyHash, long round) {
         long keyRound = getLastRound(keyHash);
-        long round = Math.max(currentRound, keyRound) + 1;
         if (round > lastRound) {
             if (keyHash != lastKeyHash) {
                 lastRounds.removeKey(keyHash ^ cacheSalt, keyRound);
@@ -54,21 +74,51 @@ final class FairTasks {
             }
             lastKeyHash = keyHash;
             lastRound = round;
-        } else {
+        } else if (round > keyRound) {
             lastRounds.setLastRound(keyHash ^ cacheSalt, round);
         }
+        maxRound = Math.max(maxRound, round);
+        gaps.recordNewTask(keyHash, round);
         task.record.fairnessRound = round;
         return index.addTask(task.getRankedPointer());
     }
 
-    /** A key whose last task leaves is forgotten, so a cancelled batch does not delay the key's next one. */
+    /** Moves a task to an earlier {@code round}, which is after the current one. */
+    void moveTask(TaskRow task, long round) {
+        task.markChanged();
+        partition.markChanged();
+        index.removeTask(task.getRankedPointer());
+        task.record.fairnessRound = round;
+        task.isInIndexWindow = index.addTask(task.getRankedPointer());
+    }
+
     void removeTask(TaskRow task) {
         long keyHash = hashKey(task.record.fairnessKey);
         long round = task.record.fairnessRound;
-        if (keyHash == lastKeyHash && round == lastRound) lastRound = 0;
-        else lastRounds.removeKey(keyHash ^ cacheSalt, round);
         index.removeTask(IndexEntry.createPosition(round, task.record.taskId));
         task.record.fairnessRound = 0;
+        if (round > currentRound) gaps.addRound(keyHash, round);
+        else if (round == getLastRound(keyHash)) lowerLastRound(keyHash, 0);
+        if (index.countTasks() > 0) return;
+        // Whatever the cache still has is then in the past.
+        currentRound = Math.max(currentRound, maxRound);
+        gaps.clear();
+    }
+
+    /** One of {@code unrankedCount} unranked tasks leaves without a turn, so the last of their rounds becomes vacant. */
+    void removeUnrankedTask(long unrankedCount) {
+        long round = unrankedTasks.getLastRound(unrankedCount);
+        if (round < getLastRound(EMPTY_KEY_HASH)) gaps.addRound(EMPTY_KEY_HASH, round);
+    }
+
+    /** The key has no task after {@code round}. It is forgotten if it has none after the current one. */
+    void lowerLastRound(long keyHash, long round) {
+        long keyRound = getLastRound(keyHash);
+        if (keyHash == EMPTY_KEY_HASH) unrankedTasks.lowerLastRound(Math.max(round, currentRound));
+        if (keyRound <= round) return;
+        if (keyHash == lastKeyHash && lastRound > 0) lastRound = round > currentRound ? round : 0;
+        else if (round > currentRound) lastRounds.setLastRound(keyHash ^ cacheSalt, round);
+        else lastRounds.removeKey(keyHash ^ cacheSalt, keyRound);
     }
 
     boolean hasBacklog(String fairnessKey, int minRoundCount) {
@@ -76,33 +126,39 @@ final class FairTasks {
                 && getLastRound(hashKey(fairnessKey.getBytes(UTF_8))) - currentRound >= minRoundCount;
     }
 
-    /** {@code pointer} was taken from {@link #index}. */
-    void recordTurn(IndexEntry pointer) {
-        if (pointer.dueMillis() <= currentRound) return;
-        currentRound = pointer.dueMillis();
-        isUnrankedTurn = true;
+    /** A task of {@code round} has its turn. */
+    void advanceRound(long round) {
+        if (round <= currentRound) return;
+        currentRound = round;
+        gaps.onRoundStarted();
     }
 
     void decode(FairTasksRecord record) {
         index.decode(record.getIndex());
-        currentRound = record.getIndex().getMinRank();
+        currentRound = record.getCurrentRound();
+        if (index.countTasks() > 0) {
+            long minRound = record.getIndex().getMinRank();
+            currentRound = record.hasCurrentRound() ? Math.min(minRound, currentRound + 1) : minRound;
+        }
         lastKeyHash = record.getLastKeyHash();
         lastRound = record.getLastRound();
-        isUnrankedTurn = true;
+        maxRound = lastRound;
+        gaps.decode(record);
     }
 
     FairTasksRecord.Builder encode() {
-        return FairTasksRecord.newBuilder()
-                .setIndex(index.encode())
-                .setLastKeyHash(lastKeyHash)
-                .setLastRound(lastRound);
+        FairTasksRecord.Builder record = FairTasksRecord.newBuilder().setCurrentRound(currentRound);
+        if (index.countTasks() == 0) return record;
+        gaps.encode(record);
+        return record.setIndex(index.encode()).setLastKeyHash(lastKeyHash).setLastRound(lastRound);
     }
 
-    private long getLastRound(long keyHash) {
+    /** Returns 0 for a key that is forgotten or has no task. */
+    long getLastRound(long keyHash) {
         return keyHash == lastKeyHash && lastRound > 0 ? lastRound : lastRounds.getLastRound(keyHash ^ cacheSalt);
     }
 
-    private static long hashKey(byte[] fairnessKey) {
+    static long hashKey(byte[] fairnessKey) {
         return Hashing.farmHashFingerprint64().hashBytes(fairnessKey).asLong();
     }
 }

@@ -22,6 +22,8 @@ public interface PartitionOperations {
     /** Reads the partition of {@code queueId}, and then runs {@code onLoaded} unless the shard has closed. */
     void startLoad(long queueId, Runnable onLoaded);
 
+    void startScan(QueuePartition partition, ReadyScan scan);
+
     /** Starts a pass of {@link SharedDelay} over the partition's delayed tasks. */
     void startRescheduling(QueuePartition partition, int passNumber);
 }

@@ -250,7 +250,7 @@ public final class QueuePartition extends Row {
         descriptor = Labels.removeLabels(newDescriptor);
         sharedDelay.onSettingsChanged(oldSettings);
         markChanged();
-        readyTasks.onSettingsChanged();
+        readyTasks.onSettingsChanged(oldSettings);
         // From the start of a deletion on, because the name can be reused before the tombstone arrives.
         if (!acceptsTasks()) partitions.listener.onRouteOutdated(this);
     }

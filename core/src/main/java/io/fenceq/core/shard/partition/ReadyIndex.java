@@ -6,10 +6,14 @@ import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.ReadyIndexRecord;
 import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
+import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One order of a partition's ready tasks: all of them by task ID, or some of them by a rank and then by task ID. */
@@ -19,6 +23,7 @@ final class ReadyIndex {
 
     private final QueuePartition partition;
     private final byte table;
+    private final long maxRank;
     private long taskCount;
     private IndexEntry minPosition = START;
     private @Nullable PagedIndex entries;
@@ -26,6 +31,12 @@ final class ReadyIndex {
     private @Nullable PriorityQueue<PendingLease> waitingLeases;
 
     ReadyIndex(QueuePartition partition, byte table) {
+        this(partition, table, Long.MAX_VALUE);
+    }
+
+    /** The index ends with the entries of {@code maxRank}. */
+    ReadyIndex(QueuePartition partition, byte table, long maxRank) {
+        this.maxRank = maxRank;
         this.partition = partition;
         this.table = table;
     }
@@ -92,6 +103,20 @@ final class ReadyIndex {
         return minPosition;
     }
 
+    boolean canScan() {
+        return partition.partitions.operations.isShardOpen();
+    }
+
+    /** Starts a {@link ReadyScan} at {@code position}. */
+    void scanPage(
+            IndexEntry position,
+            Predicate<IndexEntry> filter,
+            boolean includesKeys,
+            BiConsumer<List<TaskRow>, IndexEntry> visitor) {
+        partition.partitions.operations.startScan(
+                partition, new ReadyScan(toRowKey(position), toRowKey(PagedIndex.END), filter, includesKeys, visitor));
+    }
+
     void restore(long storedCount, long minRank, long minTaskId) {
         taskCount = storedCount;
         if (storedCount > 0) minPosition = IndexEntry.createPosition(minRank, minTaskId);
@@ -118,6 +143,7 @@ final class ReadyIndex {
     private byte[] toRowKey(IndexEntry position) {
         return table == STATE_TABLE
                 ? RowKeys.forPair(table, partition.getQueueId(), position.taskId())
-                : RowKeys.forRankedTask(table, partition.getQueueId(), position.dueMillis(), position.taskId());
+                : RowKeys.forRankedTask(
+                        table, partition.getQueueId(), Math.min(position.dueMillis(), maxRank), position.taskId());
     }
 }

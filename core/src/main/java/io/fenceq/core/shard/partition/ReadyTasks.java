@@ -13,6 +13,7 @@ import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskState;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +39,15 @@ public final class ReadyTasks {
     /** The shard time at which the task that was leased last became ready, or {@link #UNKNOWN_READY_TIME}. */
     private long lastLeasedReadyMillis = UNKNOWN_READY_TIME;
 
+    /** The task that was taken last from {@link #allTasks}, and whether it turned out to have a rank. */
+    private long unrankedTurnTaskId;
+
+    private boolean hasMissedUnrankedTurn;
     private boolean isClosed;
     private boolean isThrottled;
     private @Nullable FairTasks fairTasks;
     private @Nullable InheritingTasks inheritingTasks;
+    private @Nullable InheritanceUpdate inheritanceUpdate;
     private @Nullable BodyReadAhead bodyReadAhead;
     private @Nullable PartitionLimiter limiter;
 
@@ -95,6 +101,7 @@ public final class ReadyTasks {
      * or a rate limit's permit must arrive first; the shard's listener is told when that wait has ended.
      */
     public boolean leaseTask(LeaseGrant grant) {
+        if (inheritanceUpdate != null) inheritanceUpdate.startIfPending();
         ReadyIndex readyIndex = requireNonNull(findNextIndex());
         PagedIndex index = readyIndex.getEntries();
         Permit permit = null;
@@ -120,6 +127,9 @@ public final class ReadyTasks {
         grant.onReserved(pointer.bodyBytes(), (1 + pointer.recordKibibytes()) << 10);
         PendingLease lease = partitions.operations.startLease(partition, pointer, grant, permit);
         if (!lease.isEnded()) readyIndex.addWaitingLease(lease);
+        if (hasMissedUnrankedTurn && countUnrankedTasks() > 0)
+            getFairTasks().unrankedTasks.rankNextPage();
+        hasMissedUnrankedTurn = false;
         return true;
     }
 
@@ -169,12 +179,15 @@ public final class ReadyTasks {
 
     /** Ranks a task that has become ready, and returns whether it is near the front. */
     public boolean addTask(TaskRow task) {
+        long unrankedCount = countUnrankedTasks();
         boolean isInWindow = allTasks.addTask(task.getPointer());
         if (task.record.inheritedPriority > 0) {
-            isInWindow = getInheritingTasks().index.addTask(task.getRankedPointer());
+            isInWindow = getInheritingTasks().addTask(task);
         } else if (task.record.fairnessKey.length > 0 || countFairTasks() > 0) {
             // Beside tasks with fairness keys, those without one count as one key.
-            isInWindow = getFairTasks().addTask(task);
+            isInWindow = getFairTasks().appendTask(task, unrankedCount);
+        } else if (fairTasks != null) {
+            fairTasks.unrankedTasks.recordNewTask();
         }
         notifyListener();
         return isInWindow;
@@ -187,7 +200,7 @@ public final class ReadyTasks {
                         task.record.inheritedPriority, partition.getSettings().getPriority())) return;
         task.markChanged();
         partition.markChanged();
-        removeTask(task);
+        removeTask(task, /* isLeased= */ false);
         task.record.inheritedPriority = priority;
         task.isInIndexWindow = addTask(task);
     }
@@ -208,12 +221,13 @@ public final class ReadyTasks {
         returnTask(task);
     }
 
-    public void removeTask(TaskRow task) {
+    public void removeTask(TaskRow task, boolean isLeased) {
         cachedFirstReadyNanos = UNKNOWN_READY_TIME;
-        allTasks.removeTask(task.getIndexPosition());
+        if (isLeased && task.record.taskId == unrankedTurnTaskId) hasMissedUnrankedTurn = task.record.getRank() != 0;
         if (task.record.fairnessRound != 0) getFairTasks().removeTask(task);
-        else if (task.record.inheritedPriority > 0)
-            getRankedIndex(task).removeTask(IndexEntry.createPosition(task.record.getRank(), task.record.taskId));
+        else if (task.record.inheritedPriority > 0) getInheritingTasks().removeTask(task);
+        else if (!isLeased && countFairTasks() > 0) getFairTasks().removeUnrankedTask(countUnrankedTasks());
+        allTasks.removeTask(task.getIndexPosition());
     }
 
     public void notifyListener() {
@@ -229,30 +243,45 @@ public final class ReadyTasks {
         if (limiter != null) limiter.wakeIfStalled();
     }
 
-    void onSettingsChanged() {
+    void onSettingsChanged(QueueSettings oldSettings) {
         closeLimiter();
+        if (partition.getSettings().getPriority() < oldSettings.getPriority() && countTasks() > 0) {
+            inheritanceUpdate = new InheritanceUpdate(partition, allTasks);
+            inheritanceUpdate.startIfPending();
+        }
         notifyListener();
+    }
+
+    /** Returns false if a later change has started another pass. */
+    boolean isCurrentUpdate(InheritanceUpdate update) {
+        return update.equals(inheritanceUpdate);
+    }
+
+    void finishUpdate() {
+        inheritanceUpdate = null;
+        partition.markChanged();
     }
 
     void decode(PartitionRecord record) {
         allTasks.restore(countTasks(), 0, record.getMinReadyTaskId());
-        if (record.hasInheritingTasks()) getInheritingTasks().index.decode(record.getInheritingTasks());
+        if (record.hasInheritingTasks()) getInheritingTasks().decode(record);
+        if (record.getHasOutdatedInheritance()) inheritanceUpdate = new InheritanceUpdate(partition, allTasks);
         if (record.hasFairTasks()) getFairTasks().decode(record.getFairTasks());
     }
 
     void encode(PartitionRecord.Builder record) {
         checkState(allTasks.countTasks() == countTasks(), "queueId=%s has a wrong ready index", partition.getQueueId());
         record.setMinReadyTaskId(allTasks.findMinPosition().taskId());
-        if (countInheritingTasks() > 0)
-            record.setInheritingTasks(getInheritingTasks().index.encode());
-        if (fairTasks != null && countFairTasks() > 0) record.setFairTasks(fairTasks.encode());
+        record.setHasOutdatedInheritance(inheritanceUpdate != null && countTasks() > 0);
+        if (inheritingTasks != null) inheritingTasks.encode(record);
+        if (fairTasks != null) record.setFairTasks(fairTasks.encode());
     }
 
     void close() {
         cachedFirstReadyNanos = getFirstReadyNanos();
         allTasks.close();
         if (fairTasks != null) fairTasks.index.close();
-        if (inheritingTasks != null) inheritingTasks.index.close();
+        if (inheritingTasks != null) inheritingTasks.close();
         isClosed = true;
         partitions.resources.leaseBudget.cancelWait(partition);
         closeLimiter();
@@ -270,33 +299,32 @@ public final class ReadyTasks {
         return fairTasks == null ? 0 : fairTasks.index.countTasks();
     }
 
-    private long countInheritingTasks() {
-        return inheritingTasks == null ? 0 : inheritingTasks.index.countTasks();
+    long countUnrankedTasks() {
+        return allTasks.countTasks() - countFairTasks() - (inheritingTasks == null ? 0 : inheritingTasks.countTasks());
     }
 
     /** Returns the index that has the next turn, or null if all tasks are taken. */
     private @Nullable ReadyIndex findNextIndex() {
-        if (inheritingTasks == null || inheritingTasks.index.isEmpty()) return findRegularIndex();
-        ReadyIndex regularIndex = inheritingTasks.share.isPriorityTurn() ? null : findRegularIndex();
-        return regularIndex == null ? inheritingTasks.index : regularIndex;
+        return inheritingTasks == null ? findRegularIndex() : inheritingTasks.findNextIndex(findRegularIndex());
     }
 
     private @Nullable ReadyIndex findRegularIndex() {
-        boolean hasUnrankedTask = countTasks() > countFairTasks() + countInheritingTasks() && !allTasks.isEmpty();
-        if (fairTasks != null && !fairTasks.index.isEmpty() && !(hasUnrankedTask && fairTasks.isUnrankedTurn))
+        boolean hasUnrankedTask = countUnrankedTasks() > 0 && !allTasks.isEmpty();
+        if (fairTasks != null && !fairTasks.index.isEmpty() && !(hasUnrankedTask && fairTasks.unrankedTasks.hasTurn()))
             return fairTasks.index;
         return hasUnrankedTask ? allTasks : null;
     }
 
     private void recordTurn(ReadyIndex index, IndexEntry pointer) {
-        if (inheritingTasks != null) inheritingTasks.share.recordTurn(index.equals(inheritingTasks.index));
-        if (fairTasks == null) return;
-        if (index.equals(fairTasks.index)) fairTasks.recordTurn(pointer);
-        else if (index.equals(allTasks)) fairTasks.isUnrankedTurn = false;
+        if (inheritingTasks != null) inheritingTasks.recordTurn(index, pointer);
+        if (index.equals(allTasks)) unrankedTurnTaskId = pointer.taskId();
+        if (fairTasks == null || countFairTasks() == 0) return;
+        if (index.equals(fairTasks.index)) fairTasks.advanceRound(pointer.dueMillis());
+        else if (index.equals(allTasks)) fairTasks.unrankedTasks.recordTurn();
     }
 
     private ReadyIndex getRankedIndex(TaskRow task) {
-        return task.record.inheritedPriority > 0 ? getInheritingTasks().index : getFairTasks().index;
+        return task.record.inheritedPriority > 0 ? getInheritingTasks().getIndex(task) : getFairTasks().index;
     }
 
     private InheritingTasks getInheritingTasks() {
@@ -305,7 +333,7 @@ public final class ReadyTasks {
     }
 
     private FairTasks getFairTasks() {
-        if (fairTasks == null) fairTasks = new FairTasks(partition);
+        if (fairTasks == null) fairTasks = new FairTasks(partition, allTasks);
         return fairTasks;
     }
 

@@ -4,12 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.environment.BrokerOptions;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PollSizeTest {
     @Test
@@ -32,6 +36,35 @@ class PollSizeTest {
                                 broker.await(responses).getLeaseTasks().getTasksCount())
                         .sorted()
                         .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsSignalsThatReachReadyStepsTowardTheSizeLimit(boolean restarts) {
+        var broker = new SingleBroker(BrokerOptions.getDefaults());
+        broker.createQueue("q", "");
+        int taskCount = 300;
+        for (int index = 0; index < taskCount; index++) broker.enqueueTasks("q", "key" + index, "task" + index);
+        for (LeasedTask task : broker.leaseTasks()) {
+            broker.call(
+                    "complete_task {receipt: '%s' next_step {queue: 'q' payload: '' await_signal {name: 's' timeout_millis: 1000}}}"
+                            .formatted(task.getReceipt()));
+        }
+        broker.advanceMillis(2_000);
+        broker.call("get_queue {queue: 'q' include_age: true}");
+        for (int index = 0; index < taskCount; index++)
+            broker.call("send_signal {queue: 'q' task_key: 'task%d' name: 's' payload: '%s'}"
+                    .formatted(index, "p".repeat(16_000)));
+        if (restarts) broker.restart();
+
+        int responseBytes =
+                broker.call("lease_tasks {queues: '*' max_tasks: 1000}").getSerializedSize();
+
+        assertTrue(responseBytes > 1_000_000, "responseBytes=" + responseBytes);
+        KnownIssue.expectFailure(
+                "the response is too large",
+                () -> assertTrue(
+                        responseBytes < 2_520_000, "the response is too large: responseBytes=" + responseBytes));
     }
 
     @Test

@@ -83,6 +83,21 @@ class KeyFilterTest {
     }
 
     @Test
+    void freesAnExpiredKeyWhileTheFilterStillHasItsHash() {
+        broker.createQueue("charges", "task_key_retention_millis: 60000");
+        broker.createQueue("refunds", "");
+        runTasks("refunds", 20);
+        runTasks("charges", 2_000);
+        broker.advanceMillis(180_000);
+        broker.restart();
+
+        runTasks("charges", 100);
+        assertFiltersLoaded("charges");
+        assertTrue(enqueueTask("refunds", "task-0", "account-0").getDuplicate());
+        assertFalse(enqueueTask("charges", "task-20", "account-20").getDuplicate());
+    }
+
+    @Test
     void readsTaskKeysBeyondTheMemoryLimitUntilTheyExpire() {
         broker = createBroker(2_000);
         broker.createQueue("charges", "task_key_retention_millis: 600000");

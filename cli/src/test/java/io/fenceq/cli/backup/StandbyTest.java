@@ -311,6 +311,17 @@ final class StandbyTest {
         assertTargetEquals(cutTime);
     }
 
+    /** A seal of 0.5.0 has no time. */
+    @Test
+    void promotesWithoutLossAtASealWithoutATime() throws Exception {
+        writeCuts(2);
+        startStandby();
+        writeFinalCut(0);
+
+        assertTrue(promoteStandby(null, false).isLossless());
+        assertTargetEquals(now);
+    }
+
     /** Another standby may have been promoted at the final cut, and have served. */
     @Test
     void startsANewHistoryAtAFinalCutIfTheSourceIsDeclaredLost() throws Exception {
@@ -464,12 +475,16 @@ final class StandbyTest {
 
     /** The time of the seals is later than that of the cuts, which therefore keep theirs. */
     private void writeFinalCut() throws Exception {
+        writeFinalCut(now.plusSeconds(3_600).toEpochMilli());
+    }
+
+    private void writeFinalCut(long sealedAtMillis) throws Exception {
         var seal = new Mutations.Builder();
         RestoredRows.putFormat(
                 seal,
                 RestoredRows.NEW_FORMAT.toBuilder()
                         .setIsSealed(true)
-                        .setSealedAtMillis(now.plusSeconds(3_600).toEpochMilli())
+                        .setSealedAtMillis(sealedAtMillis)
                         .build());
         Mutations mutations = seal.build();
         for (int shard = 0; shard < SHARD_COUNT; shard++) {

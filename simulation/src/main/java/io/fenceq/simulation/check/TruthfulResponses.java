@@ -17,7 +17,6 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TruthfulResponses implements Invariant {
     private final CommittedState state;
-    private final Map<String, List<@Nullable QueueDescriptor>> deletionTargetsByRequestId = new HashMap<>();
     private final Map<String, Map<String, QueueDescriptor>> queuesByRequestId = new HashMap<>();
 
     TruthfulResponses(CommittedState state) {
@@ -52,9 +50,7 @@ final class TruthfulResponses implements Invariant {
             case GET_TASK -> observeGetTask(request.getGetTask());
             case LIST_TASKS -> observeListTasks(request.getListTasks());
             case DELETE_QUEUE ->
-                observeDeletion(
-                        request.getDeleteQueue().getRequestId(),
-                        queuesBefore.get(request.getDeleteQueue().getQueue()));
+                observeDeletion(queuesBefore.get(request.getDeleteQueue().getQueue()));
             default -> ANY_RESPONSE;
         };
         return response -> {
@@ -109,14 +105,9 @@ final class TruthfulResponses implements Invariant {
         }
     }
 
-    /** A copy repeats the success of an earlier one, whose queue can have had the same name. */
-    private Consumer<Response> observeDeletion(String requestId, @Nullable QueueDescriptor queue) {
-        List<@Nullable QueueDescriptor> targets = requestId.isEmpty()
-                ? new ArrayList<>()
-                : deletionTargetsByRequestId.computeIfAbsent(requestId, id -> new ArrayList<>());
-        targets.add(queue);
+    private Consumer<Response> observeDeletion(@Nullable QueueDescriptor queue) {
         return response -> checkInvariant(
-                response.hasProblem() || targets.stream().anyMatch(target -> target == null || !state.hasQueue(target)),
+                response.hasProblem() || queue == null || !state.hasQueue(queue),
                 "the deletion of %s was confirmed before its commit",
                 queue);
     }

@@ -8,7 +8,8 @@
 
 **Fix.** The shard keeps one number per limit for its evicted partitions, and adds it to each report. A limit's pools are removed once they are idle.
 
-**Not explained.** In two of the reproduction's runs on three CPUs, one of three workers got no task for 60 s, before any broker was killed.
+**Open.** In three of five runs on three CPUs, hand-outs stopped before any broker was killed, with a third or more of the tasks left. Beside two busy loops, 0.5.0 handed out none in 55 s,
+and the fixed build without `maxLeased` all in 6 s. The cause is not traced, and no test shows it yet.
 
 **Cost.** Each reload of such a partition sends a report, which is one commit of the ledger.
 

@@ -26,7 +26,8 @@ The time since the gateway began the call enforces `timeout_millis`, at the one 
 The first version also counted the stream's delay. That is only an upper bound: in one of 600 simulated seeds, a client that had paused at its stream's start and whose clock drifted had every enqueue refused, for good.
 
 `CallOrder.age_millis` also asks for a refusal after a restore, which a task without an ordering key does not need. Such tasks state `retry_age_millis` instead.
-The Python and Go SDKs combine calls into one request, which has one age, so only calls of the same 100 ms share it. Sending a younger call again [reordered tasks](bugs/sdks/python-and-go-resend-committed-batch.md).
+**Each task of a batch states its own age.** The request's age is that of its oldest task, and once [made a new task a duplicate](bugs/tasks/duplicate-by-age-of-other-task.md). It is now only an upper bound, and the owner refuses a task whose answer depends on it.
+The check against a restore still has one age per request, so the Python and Go SDKs combine only calls of the same 100 ms. Sending a younger call again [reordered tasks](bugs/sdks/python-and-go-resend-committed-batch.md).
 
 **The grace period is a constant 5 minutes.** A row's expiry must never fall (`ArchivedKeys`), and a share of the retention could, once an operator lowers that. Five minutes cover an SDK's call timeout of 30 s, an upload
 of 90 s and a transfer of 60 s together. A try that brokers have seen delayed for longer is refused. So is a call that is older than both the grace period and the retention, because its own task may be forgotten.

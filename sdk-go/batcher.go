@@ -36,7 +36,7 @@ type periodEntries struct {
 }
 
 // batcher combines the concurrent enqueues of different ordering keys into one request.
-// A request has one age, so it has only calls that began within the same ageResolution.
+// The check against a restore has one age per request, so its calls began within the same ageResolution.
 type batcher struct {
 	transport *transport
 	// lifetime is done when no enqueue awaits a response any more.
@@ -123,9 +123,15 @@ func (p *periodEntries) takeBatch() (batch []*batchEntry) {
 
 func (b *batcher) sendBatch(batch []*batchEntry) {
 	r := request{method: "POST", path: "/v1/tasks", body: []byte(`{"tasks":[`), headers: b.createHeaders(batch)}
+	// If the headers state the age of the oldest task, each task states its own.
+	hasAge := slices.ContainsFunc(batch, func(entry *batchEntry) bool { return time.Since(entry.firstCallTime) >= ageResolution })
 	for _, entry := range batch {
 		for _, task := range entry.tasks {
-			r.body = append(append(r.body, task.json...), ',')
+			r.body = append(r.body, '{')
+			if hasAge {
+				r.body = fmt.Appendf(r.body, `"ageMillis":%d,`, time.Since(task.callTime).Milliseconds())
+			}
+			r.body = append(append(r.body, task.json[1:]...), ',')
 		}
 	}
 	r.body = append(r.body[:len(r.body)-1], "]}"...)

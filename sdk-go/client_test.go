@@ -214,6 +214,31 @@ func TestRetryStatesItsAgeAndTheHistoryIDOfItsRefusal(t *testing.T) {
 	}
 }
 
+func TestEachTaskOfARepeatedBatchStatesItsOwnAge(t *testing.T) {
+	var isRefused atomic.Bool
+	ages := make(chan []struct{ AgeMillis *int64 }, 1)
+	client := connectToHandler(t, ClientOptions{}, func(response http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/tasks" {
+			return
+		}
+		if !isRefused.Swap(true) {
+			time.Sleep(200 * time.Millisecond)
+			fmt.Fprint(response, `{"results": [{"problem": {"code": "PERMISSION_DENIED", "retryable": false}}]}`)
+			return
+		}
+		var body struct{ Tasks []struct{ AgeMillis *int64 } }
+		_ = json.NewDecoder(r.Body).Decode(&body)
+		ages <- body.Tasks
+		fmt.Fprint(response, `{"results": [{"task": {"taskId": "1"}}, {"task": {"taskId": "2"}}]}`)
+	})
+	payout, charge := TaskRequest{TaskKey: "payout", OrderingKey: "k"}, TaskRequest{TaskKey: "charge", OrderingKey: "k"}
+	assertResult(t, client.SubmitTasks("q", payout), "PERMISSION_DENIED")
+	assertResult(t, client.SubmitTasks("q", payout, charge), "")
+	if tasks := <-ages; tasks[0].AgeMillis == nil || tasks[1].AgeMillis == nil || *tasks[1].AgeMillis >= *tasks[0].AgeMillis {
+		t.Fatalf("got %v", tasks)
+	}
+}
+
 func TestCallsOfDifferentAgesShareNoRequest(t *testing.T) {
 	// No sender starts, so all entries wait.
 	b := &batcher{senderCount: maxConcurrentRequests}

@@ -196,7 +196,7 @@ func (p *producer) sendTogether(queue *callQueue, callCount int) {
 	}
 	firstCallTime := tasks[0].callTime
 	if queue.orderingKey != "" {
-		firstCallTime = p.suspensions.getFirstCallTime(queue.orderingKey, tasks)
+		firstCallTime = p.suspensions.restoreFirstCallTimes(queue.orderingKey, tasks)
 	}
 	var outcome enqueueOutcome
 	p.mutex.Unlock()

@@ -131,13 +131,14 @@ func (s *suspensions) createFailure(queue string, cause *failure, refusedQueues 
 }
 
 // getFirstCallTime requires tasks in call order.
-func (s *suspensions) getFirstCallTime(key string, tasks []encodedTask) time.Time {
-	for _, task := range tasks {
+// restoreFirstCallTimes gives each repeated task the callTime of its failed call, and returns the earliest callTime.
+func (s *suspensions) restoreFirstCallTimes(key string, tasks []encodedTask) time.Time {
+	for index, task := range tasks {
 		if failed := s.findTask(key, task.taskIdentity); failed != nil {
-			return failed.callTime
+			tasks[index].callTime = failed.callTime
 		}
 	}
-	return tasks[0].callTime
+	return slices.MinFunc(tasks, func(a, b encodedTask) int { return a.callTime.Compare(b.callTime) }).callTime
 }
 
 func (s *suspensions) recordOutcome(call *enqueueCall, err *Error) {

@@ -8,6 +8,7 @@ import time
 import uuid
 from collections.abc import Callable
 from concurrent.futures import Future
+from dataclasses import replace
 from datetime import datetime
 from enum import Enum
 from queue import SimpleQueue
@@ -27,7 +28,7 @@ from fenceq import (
     TaskRequest,
     _task_limit,
 )
-from fenceq._request import format_path
+from fenceq._request import encode_task, format_path
 
 
 @pytest.mark.parametrize(
@@ -227,6 +228,23 @@ def test_retry_states_its_age_and_the_history_id_of_its_refusal(broker: StubBrok
     assert "Fenceq-Call-Age-Millis" not in headers[1]
 
 
+def test_each_task_of_a_repeated_batch_states_its_own_age(broker: StubBroker) -> None:
+    async def send_tasks() -> None:
+        async with AsyncClient(broker.address) as client:
+            now = time.monotonic()
+            tasks = [encode_task("q", TaskRequest(name, "", ordering_key="k")) for name in ("payout", "charge")]
+            await client._producer.enqueue_tasks([replace(tasks[0], call_time=now - 200), tasks[1]])
+
+    def confirm_tasks(handler: Any) -> None:
+        created = {"task": {"taskId": "1", "partition": 0, "duplicate": False, "state": "ready"}}
+        handler.send_json(200, {"results": [created, created]})
+
+    broker.script = [confirm_tasks]
+    asyncio.run(send_tasks())
+
+    assert [task["ageMillis"] // 100_000 for task in broker.requests[-1][2]["tasks"]] == [2, 0]
+
+
 def test_calls_of_different_ages_share_no_request(broker: StubBroker) -> None:
     finished = {"task": {"taskId": "1", "partition": 0, "duplicate": True, "state": "completed"}}
     ages_millis = []
@@ -241,7 +259,7 @@ def test_calls_of_different_ages_share_no_request(broker: StubBroker) -> None:
         async with AsyncClient(broker.address) as client:
             now = time.monotonic()
             batcher = client._producer._batcher
-            calls = [batcher.send_tasks([b'{"queue": "q"}'], now - age, False, now + 30) for age in (200, 1, 200, 1)]
+            calls = [batcher.send_tasks([b'{"queue": "q"}'], [now - age], False, now + 30) for age in (200, 1, 200, 1)]
             return [results[0].duplicate for results in await asyncio.gather(*calls)]
 
     assert asyncio.run(send_tasks()) == [True] * 4

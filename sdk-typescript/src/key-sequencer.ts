@@ -129,7 +129,7 @@ export class KeySequencer {
     if (mayBeFollowed) order.pipelineEnd = lastCall;
     const tasks = batch.map((call) => (call === lastCall && batch.length > 1 ? addCallId(call) : call.task));
     this.caller.call(
-      createCall(tasks, byteCount, oldestCall.deadlineMillis, firstPosition),
+      { ...createCall(tasks, byteCount, oldestCall.deadlineMillis, firstPosition), batch },
       (response, mayBeApplied) => {
         if (response.problem) this.failBatch(batch, oldestCall, response.problem, mayBeApplied);
         else batch.forEach((call, index) => this.table.confirmCall(call, getResult(response, index)));

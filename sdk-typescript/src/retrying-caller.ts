@@ -16,6 +16,8 @@ export interface Call {
   readonly byteCount: number;
   /** Of the first task of an enqueue with an ordering key. */
   readonly position?: TaskPosition;
+  /** The calls of the request's tasks, if they have an ordering key. */
+  readonly batch?: readonly PendingEnqueue[];
   readonly deadlineMillis: number;
   /** Present if the request gets only one try, and only while this call is pipelined. */
   pipelinedCall?: PendingEnqueue;
@@ -111,10 +113,12 @@ export class RetryingCaller {
       onResponse,
       confirmSend: pipelinedCall && (() => pipelinedCall.state === "PIPELINED"),
       findRefusal: () => position?.findRefusal(),
-      getCallOrder: (nowMillis, history) =>
-        position
-          ? position.getCallOrder(nowMillis, history)
-          : task && createUnorderedCallOrder(nowMillis - startMillis),
+      getCallOrder: (nowMillis, history) => {
+        if (!position) return task && createUnorderedCallOrder(nowMillis - startMillis);
+        const callOrder = position.getCallOrder(nowMillis, history);
+        if (callOrder) setTaskAges(call, nowMillis);
+        return callOrder;
+      },
     };
     send();
   }
@@ -133,6 +137,16 @@ export class RetryingCaller {
     this.windowsByDestination.set(destination, window);
     return window;
   }
+}
+
+/** The CallOrder of a batch has only the age of its first task. */
+function setTaskAges({ request, batch }: Call, nowMillis: number): void {
+  if (!request.enqueueTasks || !batch) return;
+  const tasks = request.enqueueTasks.tasks.map((task, index) => ({
+    ...task,
+    ageMillis: Math.floor(nowMillis - batch[index].position.firstCallMillis),
+  }));
+  request.enqueueTasks = { ...request.enqueueTasks, tasks };
 }
 
 /** Without a hint, all partitions of a queue are one destination. */

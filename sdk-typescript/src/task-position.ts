@@ -12,7 +12,7 @@ const MIN_SENT_AGE_MILLIS = 100;
 /** Returns the CallOrder of an enqueue without an ordering key, which a restore must not refuse. */
 export function createUnorderedCallOrder(ageMillis: number): CallOrder | undefined {
   if (ageMillis < MIN_SENT_AGE_MILLIS) return undefined;
-  return { ageMillis: 0, retryAgeMillis: Math.floor(ageMillis), knownHistoryIds: [] };
+  return { ageMillis: 0, retryAgeMillis: Math.floor(ageMillis), knownHistoryIds: [], uploadMillis: 0 };
 }
 
 /** One call that enqueues a task. */
@@ -161,7 +161,7 @@ export class TaskPosition {
     const ageMillis = Math.floor(nowMillis - this.firstCallMillis);
     const isOtherHistory = this.historyId !== undefined && this.historyId !== history?.id;
     if (ageMillis < MIN_SENT_AGE_MILLIS && !isOtherHistory) return undefined;
-    return { ageMillis, historyId: this.historyId, retryAgeMillis: 0, knownHistoryIds: [] };
+    return { ageMillis, historyId: this.historyId, retryAgeMillis: 0, knownHistoryIds: [], uploadMillis: 0 };
   }
 }
 

@@ -403,6 +403,16 @@ test("the retry of a task without an ordering key states its age", async (contex
   assert.ok(ageMillis === 0 && retryAgeMillis >= 200);
 });
 
+test("each task of a repeated batch states its own age", async (context) => {
+  const { brokers, producer, stream } = await failRefund(context, { clusterId: "1" });
+  const requests = ["refund", "fee"].map((taskKey) => ({ taskKey, orderingKey: "k", payload: "" }));
+  void Promise.allSettled(producer.enqueueTasks("q", requests));
+  await brokers.advanceTime();
+
+  const [refund, fee] = stream.requests[1].enqueueTasks.tasks;
+  assert.ok(refund.ageMillis >= 200 && fee.ageMillis <= refund.ageMillis - 200);
+});
+
 test("a key whose repeat precedes a data loss requires a resume", async (context) => {
   const { brokers, producer, stream, enqueueTask } = await failRefund(context, { clusterId: "1" });
   const result = enqueueTask("refund");

@@ -39,3 +39,4 @@ Deduplication, receipts, lease times and the order of enqueues in a broker. The 
 - [Two calls could both be told that they had created a task](colliding-call-ids.md)
 - [Wall clocks that are far off](wrong-wall-clocks.md)
 - [A ready task lost a confirmed signal after its partition was evicted](signal-lost-after-eviction.md)
+- [A new task was confirmed as a duplicate by the age of another task](duplicate-by-age-of-other-task.md)

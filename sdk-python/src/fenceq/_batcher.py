@@ -19,17 +19,21 @@ _AGE_RESOLUTION_SECONDS = 0.1
 @dataclass(slots=True)
 class _Entry:
     tasks: Sequence[bytes]
-    first_call_time: float
+    first_call_times: Sequence[float]
     has_ordering_key: bool
     outcome: asyncio.Future[list[EnqueueResult] | FenceqError]
     is_sent: bool = False
     must_be_sent_alone: bool = False
 
+    @property
+    def first_call_time(self) -> float:
+        return min(self.first_call_times)
+
 
 class Batcher:
     """Combines the concurrent enqueues of different ordering keys into one request.
 
-    A request has one age, so it has only calls that began within the same `_AGE_RESOLUTION_SECONDS`.
+    The check against a restore has one age per request, so its calls began within the same `_AGE_RESOLUTION_SECONDS`.
     """
 
     def __init__(self, transport: Transport) -> None:
@@ -40,10 +44,10 @@ class Batcher:
         self._known_history_ids = {0}
 
     async def send_tasks(
-        self, tasks: Sequence[bytes], first_call_time: float, has_ordering_key: bool, deadline: float
+        self, tasks: Sequence[bytes], first_call_times: Sequence[float], has_ordering_key: bool, deadline: float
     ) -> list[EnqueueResult]:
         """Makes one try for tasks that are committed together or not at all."""
-        entry = _Entry(tasks, first_call_time, has_ordering_key, asyncio.get_running_loop().create_future())
+        entry = _Entry(tasks, first_call_times, has_ordering_key, asyncio.get_running_loop().create_future())
         self._add_entry(entry)
         self._start_sender()
         try:
@@ -102,13 +106,14 @@ class Batcher:
         self._start_sender()
         if not batch:
             return
-        body = b'{"tasks":[%b]}' % b",".join(task for entry in batch for task in entry.tasks)
+        now = monotonic()
+        body = b'{"tasks":[%b]}' % b",".join(_encode_tasks(batch, now))
         broker = self._transport.broker
         outcomes: list[list[EnqueueResult] | FenceqError]
         is_refused = False
         try:
             response = await self._transport.send_request(
-                broker, "POST", "/v1/tasks", body, call_headers=self._create_headers(batch)
+                broker, "POST", "/v1/tasks", body, call_headers=self._create_headers(batch, now)
             )
             outcomes = _parse_outcomes(batch, response, self._known_history_ids)
         except FenceqError as error:
@@ -124,14 +129,24 @@ class Batcher:
             elif not entry.outcome.cancelled():
                 entry.outcome.set_result(outcome)
 
-    def _create_headers(self, batch: list[_Entry]) -> dict[str, str]:
+    def _create_headers(self, batch: list[_Entry], now: float) -> dict[str, str]:
         headers = {"Fenceq-Known-History-Ids": ",".join(map(str, self._known_history_ids))}
-        now = monotonic()
         for entry in sorted(batch, key=lambda entry: -entry.first_call_time):
             if now - entry.first_call_time >= _AGE_RESOLUTION_SECONDS:
                 name = "Fenceq-Call-Age-Millis" if entry.has_ordering_key else "Fenceq-Retry-Age-Millis"
                 headers[name] = str(int((now - entry.first_call_time) * 1000))
         return headers
+
+
+def _encode_tasks(batch: list[_Entry], now: float) -> list[bytes]:
+    """If the headers state the age of the oldest task, each task states its own."""
+    if all(now - entry.first_call_time < _AGE_RESOLUTION_SECONDS for entry in batch):
+        return [task for entry in batch for task in entry.tasks]
+    return [
+        b'{"ageMillis":%d,%b' % ((now - call_time) * 1000, task[1:])
+        for entry in batch
+        for task, call_time in zip(entry.tasks, entry.first_call_times, strict=True)
+    ]
 
 
 def _parse_outcomes(

@@ -129,9 +129,9 @@ class Producer:
             call.is_sent = True
         tasks = [task for call in batch for task in call.tasks]
         key = tasks[0].ordering_key
-        first_call_time = tasks[0].call_time if key is None else self._suspensions.get_first_call_time(key, tasks)
+        first_call_times = [tasks[0].call_time] if key is None else self._suspensions.get_first_call_times(key, tasks)
         make_try = functools.partial(
-            self._batcher.send_tasks, [task.json for task in tasks], first_call_time, key is not None
+            self._batcher.send_tasks, [task.json for task in tasks], first_call_times, key is not None
         )
         try:
             results = iter(await retry_until(batch[0].deadline, make_try))

@@ -115,9 +115,9 @@ class Suspensions:
             self._record_tasks(key, call, call.rejection)
         return _create_rejection(key, "an earlier enqueue failed, and this call preceded the resume")
 
-    def get_first_call_time(self, key: str, tasks: Sequence[EncodedTask]) -> float:
+    def get_first_call_times(self, key: str, tasks: Sequence[EncodedTask]) -> list[float]:
         failed_tasks = self._get_failed_tasks(key)
-        return min((failed_tasks.get((task.queue, task.task_key)) or task).call_time for task in tasks)
+        return [(failed_tasks.get((task.queue, task.task_key)) or task).call_time for task in tasks]
 
     def record_success(self, key: str, tasks: Iterable[EncodedTask | _FailedTask]) -> None:
         if failed_tasks := self._get_failed_tasks(key):

@@ -350,7 +350,7 @@ class ProducerOrderPropertyTest {
 
         /** Returns the task as the application has passed it. */
         private static EnqueueTaskRequest stripTask(EnqueueTaskRequest task) {
-            return task.toBuilder().clearAfter().clearCallId().build();
+            return task.toBuilder().clearAfter().clearCallId().clearAgeMillis().build();
         }
 
         private List<EnqueueTaskRequest> listEarlierTasks(EnqueueTaskRequest task) {

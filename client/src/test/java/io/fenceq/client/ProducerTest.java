@@ -421,6 +421,25 @@ class ProducerTest {
     }
 
     @Test
+    void eachTaskOfARepeatedBatchStatesItsOwnAge() {
+        failRefundAndDisconnect();
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(1));
+        environment.advance(200);
+        var refund = TaskRequest.of("refund", "").withOrderingKey("k").toProto("q");
+
+        producer.enqueueTasks(
+                List.of(refund, refund.toBuilder().setTaskKey("fee").build()),
+                List.of(new CompletableFuture<>(), new CompletableFuture<>()));
+
+        var tasks = getStream().takeRequest().getEnqueueTasks().getTasksList();
+        assertEquals(
+                List.of(200L, 0L),
+                tasks.stream()
+                        .map(task -> task.hasAgeMillis() ? task.getAgeMillis() : -1)
+                        .toList());
+    }
+
+    @Test
     void requiresResumeOfKeyWhoseRepeatPrecedesDataLoss() {
         failRefundAndDisconnect();
         getStream().deliver(ServerFrame.newBuilder().setClusterId(1));

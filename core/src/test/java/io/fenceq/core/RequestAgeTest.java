@@ -79,6 +79,53 @@ class RequestAgeTest {
     }
 
     @Test
+    void eachTaskOfABatchIsJudgedByItsOwnAge() {
+        enqueueTask("payout", "");
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS + 5_000);
+
+        broker.call(formatOldBatch(
+                formatTask("a", "payout", "age_millis: 15000"), formatTask("a", "charge", "age_millis: 0")));
+
+        assertEquals(List.of("charge"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, false", "b, false", "a, true", "b, true"})
+    void ageOfAnotherTaskMakesNoDuplicate(String otherKey, boolean isDiscarded) {
+        String deduplication = isDiscarded ? "deduplication {id: 'id' window_millis: 1000}" : "";
+        String charge = formatTask("a", "charge", deduplication);
+        broker.call("enqueue_tasks {" + formatTask("a", "first", deduplication) + charge + "}");
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS + 5_000);
+
+        Response response = broker.call(formatOldBatch(formatTask(otherKey, "payout", ""), charge));
+
+        assertEquals(
+                UNAVAILABLE,
+                response.getEnqueueTasks().getResults(1).getProblem().getCode());
+        assertEquals(otherKey.equals("a") ? List.of() : List.of("payout"), broker.drainTasks());
+        assertTrue(broker.call(formatOldBatch(charge))
+                .getEnqueueTasks()
+                .getResults(0)
+                .getTask()
+                .getDuplicate());
+    }
+
+    @Test
+    void uploadCountsForEveryTaskOfABatch() {
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS + 5_000);
+        String batch = formatOldBatch(formatTask("a", "charge", ""), formatTask("a", "refund", ""));
+
+        broker.call(batch.replace("age_millis", "upload_millis"));
+
+        assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @Test
     void timeAtTheBrokerCountsTowardTheAge() {
         enqueueTask("charge", "");
         broker.drainTasks();
@@ -153,6 +200,15 @@ class RequestAgeTest {
 
     private EnqueueTaskResponse enqueueTask(String taskKey, String fields) {
         return broker.call(formatEnqueue(taskKey, fields)).getEnqueueTask();
+    }
+
+    private static String formatOldBatch(String... tasks) {
+        return "call_order {age_millis: 15000} enqueue_tasks {" + String.join(" ", tasks) + "}";
+    }
+
+    private static String formatTask(String orderingKey, String taskKey, String fields) {
+        return "tasks {queue: 'q' ordering_key: '%1$s' task_key: '%2$s' payload: 'payload of %2$s' %3$s}"
+                .formatted(orderingKey, taskKey, fields);
     }
 
     private static String formatEnqueue(String taskKey, String fields) {

@@ -1,5 +1,6 @@
 package io.fenceq.protocol;
 
+import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.RequestOrBuilder;
@@ -15,6 +16,11 @@ public final class Enqueues {
     public static final int MAX_BATCH_BYTES = 4 << 20;
 
     private Enqueues() {}
+
+    /** Returns the age that the client states for the oldest task of the request. */
+    public static long getOldestAgeMillis(CallOrder order) {
+        return Math.max(order.getAgeMillis(), order.getRetryAgeMillis());
+    }
 
     /** Returns 0 if {@code request} is no enqueue. */
     public static int countTasks(RequestOrBuilder request) {

@@ -1,7 +1,5 @@
 package io.fenceq.broker.call;
 
-import static com.google.common.math.LongMath.saturatedAdd;
-
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.fenceq.broker.http.Exchange;
@@ -48,9 +46,7 @@ public final class CallAgeHeader {
         long elapsedMillis = exchange.getElapsedMillis();
         if (elapsedMillis < MIN_ELAPSED_MILLIS) return request;
         Request.Builder result = request.toBuilder();
-        CallOrder.Builder order = result.getCallOrderBuilder();
-        if (order.getAgeMillis() > 0) order.setAgeMillis(saturatedAdd(order.getAgeMillis(), elapsedMillis));
-        order.setRetryAgeMillis(saturatedAdd(order.getRetryAgeMillis(), elapsedMillis));
+        result.getCallOrderBuilder().setUploadMillis(elapsedMillis);
         return result.build();
     }
 

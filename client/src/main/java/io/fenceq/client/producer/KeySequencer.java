@@ -140,7 +140,7 @@ final class KeySequencer {
             request.setEnqueueTasks(tasks);
         }
         PendingEnqueue oldestCall = Collections.min(batch, Comparator.comparingLong(call -> call.deadlineMillis));
-        caller.enqueueTasks(request, firstPosition, oldestCall.deadlineMillis, (response, mayBeApplied) -> {
+        caller.enqueueTasks(request, batch, firstPosition, oldestCall.deadlineMillis, (response, mayBeApplied) -> {
             if (response.hasProblem()) failBatch(batch, oldestCall, response.getProblem(), mayBeApplied);
             else confirmBatch(batch, response);
             scheduleScanUnlessPipelined(order);

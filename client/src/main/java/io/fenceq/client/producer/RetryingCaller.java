@@ -12,6 +12,7 @@ import io.fenceq.protocol.Waits;
 import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
@@ -72,9 +73,24 @@ final class RetryingCaller {
         }.send();
     }
 
-    /** Sends an enqueue whose first task has {@code position}. */
-    void enqueueTasks(Request.Builder request, TaskPosition position, long deadlineMillis, Callback callback) {
-        new RetryingCall(request, position, deadlineMillis, callback).send();
+    /** Sends an enqueue of the tasks of {@code batch}, the first of which has {@code position}. */
+    void enqueueTasks(
+            Request.Builder request,
+            List<PendingEnqueue> batch,
+            TaskPosition position,
+            long deadlineMillis,
+            Callback callback) {
+        new RetryingCall(request, position, deadlineMillis, callback) {
+            @Override
+            protected void prepareRequest(StreamHistory history, long nowMillis) {
+                super.prepareRequest(history, nowMillis);
+                if (!request.hasEnqueueTasks() || !request.hasCallOrder()) return;
+                EnqueueTasksRequest.Builder tasks = request.getEnqueueTasksBuilder();
+                for (int index = 0; index < batch.size(); index++)
+                    tasks.getTasksBuilder(index)
+                            .setAgeMillis(nowMillis - batch.get(index).getPosition().firstCallMillis);
+            }
+        }.send();
     }
 
     /** Sends the request of a pipelined {@code call} once. */

@@ -116,10 +116,11 @@ public final class ShardCall {
         return transitMillis + getElapsedMillis(nowMillis);
     }
 
-    /** Like {@link #getDelayMillis}, but since the client's first try. */
-    public long getAgeMillis(long nowMillis) {
-        long sentAgeMillis = callOrder == null ? 0 : Math.max(callOrder.getAgeMillis(), callOrder.getRetryAgeMillis());
-        return LongMath.saturatedAdd(Math.max(0, sentAgeMillis), getDelayMillis(nowMillis));
+    /** Returns {@code statedAgeMillis} plus the upload and {@link #getDelayMillis}, which all tasks of the request share. */
+    public long addDelayMillis(long statedAgeMillis, long nowMillis) {
+        long uploadMillis = callOrder == null ? 0 : Math.max(0, callOrder.getUploadMillis());
+        return LongMath.saturatedAdd(
+                LongMath.saturatedAdd(Math.max(0, statedAgeMillis), uploadMillis), getDelayMillis(nowMillis));
     }
 
     /** Returns the queue of an enqueue's first task. */

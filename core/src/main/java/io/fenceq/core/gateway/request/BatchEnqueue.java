@@ -265,7 +265,7 @@ final class BatchEnqueue {
         var batch = EnqueueTasksRequest.newBuilder();
         for (Task task : tasks) {
             task.getRoute().addQueueTo(request).addCallIds(batchCall.id + task.index);
-            batch.addTasks(task.request);
+            batch.addTasks(addAgeIfAlone(task.request));
         }
         List<String> queues = new ArrayList<>(Lists.transform(tasks, task -> task.request.getQueue()));
         if (Iterables.any(tasks, task -> task.predecessorRoute != null)) {
@@ -284,6 +284,14 @@ final class BatchEnqueue {
                 request.setSplitCount(groupRoute.countSplits()).setRequest(enqueue),
                 () -> enqueueTasks(tasks, part.isInDoubt),
                 response -> part.reply(response.getResponse()));
+    }
+
+    /** An owner gets only a part of a batch, so it cannot tell whether the request's age is that of the task. */
+    private EnqueueTaskRequest addAgeIfAlone(EnqueueTaskRequest task) {
+        if (batchTasks.size() > 1 || batchCall.callOrder == null || task.hasAgeMillis()) return task;
+        return task.toBuilder()
+                .setAgeMillis(Enqueues.getOldestAgeMillis(batchCall.callOrder))
+                .build();
     }
 
     /** Returns a call whose answer becomes the results of {@code tasks}. */

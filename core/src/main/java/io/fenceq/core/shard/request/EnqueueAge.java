@@ -4,18 +4,35 @@ import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.TASK_KEY_GRACE_MILLIS;
 
+import io.fenceq.core.call.NewTask;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.shard.Shard;
+import io.fenceq.protocol.Enqueues;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what the time since an enqueue was sent still allows. See journal/request-age.md. */
 final class EnqueueAge {
     private EnqueueAge() {}
 
-    /** Returns a shard time that is no later than the client's first try, because shard time never runs fast. */
-    static long getFirstTryMillis(Shard shard, ShardCall call) {
-        return Math.max(0, shard.tenure.getShardTimeMillis() - call.getAgeMillis(getNowMillis(shard)));
+    /** Returns a shard time that is no later than the first try of {@code task}, because shard time never runs fast. */
+    static long getFirstTryMillis(Shard shard, ShardCall call, NewTask task) {
+        if (task.options.hasAgeMillis()) return subtractAge(shard, call, task.options.getAgeMillis());
+        return subtractAge(shard, call, call.callOrder == null ? 0 : Enqueues.getOldestAgeMillis(call.callOrder));
+    }
+
+    /** Returns {@code firstTryMillis}, unless the age behind it may be another task's. Then this try may be the first. */
+    static long getLatestFirstTryMillis(Shard shard, ShardCall call, NewTask task, long firstTryMillis) {
+        boolean hasOwnAge = !call.isBatch
+                || task.options.hasAgeMillis()
+                || call.callOrder == null
+                || Enqueues.getOldestAgeMillis(call.callOrder) <= 0;
+        return hasOwnAge ? firstTryMillis : subtractAge(shard, call, 0);
+    }
+
+    private static long subtractAge(Shard shard, ShardCall call, long statedAgeMillis) {
+        return Math.max(
+                0, shard.tenure.getShardTimeMillis() - call.addDelayMillis(statedAgeMillis, getNowMillis(shard)));
     }
 
     /** Returns why this try must not start any more, or null if it may. A later try can succeed. */

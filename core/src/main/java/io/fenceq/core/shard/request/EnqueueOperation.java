@@ -49,6 +49,11 @@ final class EnqueueOperation extends RequestOperation {
         final @Nullable RowDigest keyRow;
         final long contentDigest;
 
+        // The task key's retention is judged as of a shard time in this range. The bounds are equal if the task has its
+        // own age.
+        final long firstTryMillis;
+        final long latestFirstTryMillis;
+
         final @Nullable WindowRows deduplication;
         final @Nullable WindowRows alternateDeduplication;
         final @Nullable PurgedWindows purgedWindows;
@@ -67,6 +72,8 @@ final class EnqueueOperation extends RequestOperation {
         Item(NewTask newTask, int index) {
             RowKeys rowKeys = shard.resources.rowKeys;
             this.newTask = newTask;
+            firstTryMillis = EnqueueAge.getFirstTryMillis(shard, call, newTask);
+            latestFirstTryMillis = EnqueueAge.getLatestFirstTryMillis(shard, call, newTask, firstTryMillis);
             inherited = index < request.getPassage().getTasksCount()
                     ? request.getPassage().getTasks(index)
                     : Passage.Task.getDefaultInstance();
@@ -116,6 +123,13 @@ final class EnqueueOperation extends RequestOperation {
             return task.existsSince(firstTryMillis);
         }
 
+        /** Returns whether the task is a duplicate by the request's age, but not by every age that it can have itself. */
+        boolean dependsOnUnknownAge() {
+            if (hasTask()) return !task.existsSince(latestFirstTryMillis);
+            return findDiscard(this) != null
+                    && !requireNonNull(discardedTaskKey).isOpenSince(latestFirstTryMillis);
+        }
+
         boolean isNewTaskKey() {
             return !hasTask() && findDiscard(this) == null && !inherited.hasResponse();
         }
@@ -146,9 +160,6 @@ final class EnqueueOperation extends RequestOperation {
 
     private final Item[] items;
 
-    /** The shard time as of which a task key's retention is judged. */
-    private final long firstTryMillis;
-
     private boolean hasDeduplication;
     /** Present if the key has left this partition, which then creates nothing. */
     private @Nullable KeyCustody formerCustody;
@@ -156,7 +167,6 @@ final class EnqueueOperation extends RequestOperation {
     EnqueueOperation(Shard shard, ShardCall call) {
         super(shard, call);
         items = new Item[call.tasks.size()];
-        firstTryMillis = EnqueueAge.getFirstTryMillis(shard, call);
     }
 
     /** Starts the reads on arrival, so that they overlap with those of earlier enqueues. */
@@ -381,6 +391,14 @@ final class EnqueueOperation extends RequestOperation {
     /** Refuses each task that cannot be applied, with all of its ordering key. Answers, and returns false, if none is left. */
     private boolean checkTaskKeys() {
         for (Item item : items) {
+            if (item.dependsOnUnknownAge()) {
+                refuseKey(
+                        item,
+                        ErrorCode.UNAVAILABLE,
+                        "the retention of taskKey=" + item.newTask.getTaskKey()
+                                + " has ended since the first try of the"
+                                + " batch's oldest task; state the task's own ageMillis, or send it alone");
+            }
             if (item.predecessor != null && formerCustody == null && !followsPredecessor(item, item.predecessor))
                 refuseKey(item, item.predecessor.describeAbsence());
         }
@@ -443,7 +461,7 @@ final class EnqueueOperation extends RequestOperation {
     private void checkNewTaskKey(Item item) {
         DeduplicationRow window = findOpenWindow(item);
         String expiry = EnqueueAge.findExpiry(
-                shard, firstTryMillis, item.partition.getSettings().getTaskKeyRetentionMillis());
+                shard, item.firstTryMillis, item.partition.getSettings().getTaskKeyRetentionMillis());
         if (expiry != null) {
             refuseKey(item, ErrorCode.UNAVAILABLE, expiry);
         } else if (window == null
@@ -487,7 +505,7 @@ final class EnqueueOperation extends RequestOperation {
 
     /** Returns the answer that the task key got when a deduplication ID discarded it, or null if none did. */
     private @Nullable DeduplicationRecord findDiscard(Item item) {
-        return item.discardedTaskKey != null && item.discardedTaskKey.isOpenSince(firstTryMillis)
+        return item.discardedTaskKey != null && item.discardedTaskKey.isOpenSince(item.firstTryMillis)
                 ? item.discardedTaskKey.record
                 : null;
     }

@@ -84,9 +84,8 @@ public final class DataLossRow extends Row {
         if (reopeningMillis == null || order == null) return false;
         if (getHistoryId() != NO_HISTORY_ID && order.getHistoryId() == getHistoryId()) return false;
         if (enqueue.request.getIsFromOtherHistory()) return true;
-        long delayMillis = enqueue.getDelayMillis(storage.context.getNanos() / Context.MILLISECOND);
-        return order.getAgeMillis() > 0
-                && order.getAgeMillis() > storage.tenure.getShardTimeMillis() - reopeningMillis - delayMillis;
+        long ageMillis = enqueue.addDelayMillis(order.getAgeMillis(), storage.context.getNanos() / Context.MILLISECOND);
+        return order.getAgeMillis() > 0 && ageMillis > storage.tenure.getShardTimeMillis() - reopeningMillis;
     }
 
     /** Returns whether the client shows that it may have sent this try before the loss, whatever age it states. */

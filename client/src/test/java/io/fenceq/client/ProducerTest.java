@@ -421,6 +421,22 @@ class ProducerTest {
     }
 
     @Test
+    void retryOfUnorderedBatchStatesTheAgeOfEachTask() {
+        Request.Builder batch = Request.newBuilder();
+        for (String taskKey : List.of("mail", "receipt"))
+            batch.getEnqueueTasksBuilder().addTasks(TaskRequest.of(taskKey, "").toProto("q"));
+        producer.call(batch.build(), new CompletableFuture<>());
+        Request firstTry = getStream().takeRequest();
+        environment.advance(200);
+        getStream().refuse(firstTry, ErrorCode.OUTCOME_UNKNOWN);
+        environment.advance(200);
+
+        Request retry = getStream().takeRequest();
+
+        assertTrue(retry.getEnqueueTasks().getTasks(1).getAgeMillis() >= 200, retry::toString);
+    }
+
+    @Test
     void eachTaskOfARepeatedBatchStatesItsOwnAge() {
         failRefundAndDisconnect();
         getStream().deliver(ServerFrame.newBuilder().setClusterId(1));

@@ -18,6 +18,7 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,11 +85,8 @@ final class RetryingCaller {
             @Override
             protected void prepareRequest(StreamHistory history, long nowMillis) {
                 super.prepareRequest(history, nowMillis);
-                if (!request.hasEnqueueTasks() || !request.hasCallOrder()) return;
-                EnqueueTasksRequest.Builder tasks = request.getEnqueueTasksBuilder();
-                for (int index = 0; index < batch.size(); index++)
-                    tasks.getTasksBuilder(index)
-                            .setAgeMillis(nowMillis - batch.get(index).getPosition().firstCallMillis);
+                if (request.hasCallOrder())
+                    setTaskAges(index -> nowMillis - batch.get(index).getPosition().firstCallMillis);
             }
         }.send();
     }
@@ -134,6 +132,7 @@ final class RetryingCaller {
 
     private class RetryingCall extends Exchange implements EnqueueWindows.Call {
         private final long startMillis = environment.getTimeMillis();
+        private final EnqueueTasksRequest originalBatch = request.getEnqueueTasks();
         private final long callDeadlineMillis;
         private final Callback callback;
         private final @Nullable TaskPosition position;
@@ -157,8 +156,10 @@ final class RetryingCaller {
         @Override
         protected void prepareRequest(StreamHistory history, long nowMillis) {
             if (position == null) {
-                if (isEnqueue() && nowMillis - startMillis >= MIN_SENT_AGE_MILLIS)
+                if (isEnqueue() && nowMillis - startMillis >= MIN_SENT_AGE_MILLIS) {
                     request.setCallOrder(CallOrder.newBuilder().setRetryAgeMillis(nowMillis - startMillis));
+                    setTaskAges(index -> originalBatch.getTasks(index).getAgeMillis() + nowMillis - startMillis);
+                }
                 return;
             }
             if (position.historyId == null) position.historyId = history.findIdAt(position.firstCallMillis);
@@ -172,6 +173,14 @@ final class RetryingCaller {
             } else {
                 request.clearCallOrder();
             }
+        }
+
+        /** The {@link CallOrder} of a batch has only the age of its oldest task. */
+        void setTaskAges(IntToLongFunction ageMillisByIndex) {
+            if (!request.hasEnqueueTasks()) return;
+            EnqueueTasksRequest.Builder tasks = request.getEnqueueTasksBuilder();
+            for (int index = 0; index < tasks.getTasksCount(); index++)
+                tasks.getTasksBuilder(index).setAgeMillis(ageMillisByIndex.applyAsLong(index));
         }
 
         void send() {

@@ -10,6 +10,7 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [A delayed Python or Go enqueue overtook the replay](delayed-http-enqueue-overtakes-replay.md)
 - [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
 - [A follower on a new disk destroyed the shipped backup](new-disk-reuses-file-names.md)
+- [A follower that started before a restore reported cuts of the empty store](follower-before-restore.md)
 - [A follower that started during a restore reported cuts that could not be restored](follower-during-restore.md)
 - [A mistyped backup name fixed a database's shard count](mistyped-backup-fixed-shard-count.md)
 - [A PostgreSQL backup of large tasks exhausted the heap](backup-of-large-tasks.md)
@@ -25,11 +26,13 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [A restore cancelled a task that had left a deleted queue](reconciliation-cancels-continued-task.md)
 - [A restore finished a deletion that had been refused](restore-finishes-refused-deletion.md)
 - [A restore refused a new store with an added replica set](restore-refused-added-set.md)
+- [A restore selected the backup of an abandoned store](restore-of-abandoned-store.md)
 - [A restored scheduled task overtook the replayed tasks](restored-scheduled-task-order.md)
 - [A running producer reordered the replay after a restore](replay-behind-failed-enqueue.md)
 - [A scheduled task of a new queue overtook the replay](new-queue-during-replay.md)
 - [A second standby was promoted as lossless after the first had served](second-standby-promoted-as-lossless.md)
 - [A serving cluster got no further cut](no-cut-in-serving-cluster.md)
+- [A standby at an outdated final cut was promoted as lossless](stale-final-cut.md)
 - [A standby could build a request above the store's limit](standby-request-too-large.md)
 - [A standby could not be promoted after an interrupted transfer](promotion-after-interrupted-transfer.md)
 - [A switchover left no audit record](switchover-without-audit-record.md)

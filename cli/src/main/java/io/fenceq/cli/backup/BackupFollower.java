@@ -145,7 +145,7 @@ final class BackupFollower {
 
     /** Returns whether a cut only needs the leaders' answers. */
     boolean isReadyForCut() {
-        return hasCompleteBase() && state.unfinishedShards.isEmpty();
+        return hasCompleteBase() && state.hasClusterRows();
     }
 
     private boolean hasCompleteBase() {
@@ -176,15 +176,15 @@ final class BackupFollower {
     }
 
     /**
-     * Ends the segment with a cut. Returns false, and does not end it, without a complete base, during a restore into the store, or if
+     * Ends the segment with a cut. Returns false, and does not end it, without a complete base, before the store's first use, during a restore into it, or if
      * the store gives no cut now.
      */
     boolean writeCut() throws IOException, InterruptedException {
         if (!hasCompleteBase()) return false;
-        if (!state.unfinishedShards.isEmpty()) {
+        if (!state.hasClusterRows()) {
             if (!hasReportedUnfinishedRestore)
                 reporter.accept(
-                        "The store is a standby, or its restore has not finished. Cuts follow once brokers can use it.");
+                        "The store is new or a standby, or its restore has not finished. Cuts follow once it has a cluster.");
             hasReportedUnfinishedRestore = true;
             applyRetention(clock.instant());
             return false;
@@ -200,7 +200,7 @@ final class BackupFollower {
         return runOrRestart(() -> {
             if (!state.shards.readThroughCut(stream, positions.orElseThrow(), this::addCommits)) return false;
             state.shards.checkLeases(probedLeases, shardCount);
-            if (!state.unfinishedShards.isEmpty()) return false;
+            if (!state.hasClusterRows()) return false;
             var cut = new SegmentHeader.Cut(Instant.ofEpochMilli(Math.min(startMillis, state.endOfHistoryMillis)), end);
             writeSegment(cut);
             finishCut(cut);
@@ -276,6 +276,7 @@ final class BackupFollower {
         completeBaseNumber = 0;
         state.shards.entries.clear();
         state.unfinishedShards.clear();
+        state.isStoreUsed = false;
         state.endOfHistoryMillis = Long.MAX_VALUE;
         unverifiedFilesByNumber.clear();
         state.lastGapMillis = clock.millis();

@@ -128,6 +128,7 @@ final class ContinuousBackup extends Backup {
     Selection getSelection() throws IOException {
         if (selection != null) return selection;
         List<SegmentChain> chains = directory.requireChains();
+        directory.checkSingleStore();
         Selection candidate = findLastCut(chains, until);
         SegmentChain chain = candidate != null ? candidate.chain() : chains.get(until == null ? 0 : chains.size() - 1);
         selection = new Selection(chain, selectCut(chain, isBeforeLastCut(chains, until)));
@@ -188,7 +189,8 @@ final class ContinuousBackup extends Backup {
         if (damage != null) throw damage;
         throw new IOException(
                 laterCut == null
-                        ? getPath() + " has no cut yet, because its first base is not complete"
+                        ? getPath()
+                                + " has no cut yet, because its first base is not complete, or no broker has used its store"
                         : "--until " + until + " is before the backup, whose first cut is at " + laterCut.end());
     }
 

@@ -2,21 +2,32 @@ package io.fenceq.cli.backup;
 
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.shard.takeover.RestoredRows;
+import io.fenceq.store.DataLossMarker;
+import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.stream.ImportProgress;
 import io.fenceq.store.stream.LogPosition;
 import io.fenceq.store.stream.StreamPosition;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** How far a {@link BackupFollower} has read. Each {@link Segment} has the state that follows its mutations. */
 final class FollowerState {
+    /** The rows that the commands for a store write, also before its first use. */
+    private static final Set<ByteBuffer> STORE_KEYS = Set.of(
+            ByteBuffer.wrap(DataLossMarker.createKey()),
+            ByteBuffer.wrap(ImportProgress.createKey()),
+            ByteBuffer.wrap(LayoutRow.createKey()));
+
     final long clusterId;
 
     /** Has the shards of which a page of rows has been read since the last gap. */
@@ -24,6 +35,9 @@ final class FollowerState {
 
     /** The shards whose rows show that a restore into the store has not finished, or that it is a standby. */
     final BitSet unfinishedShards = new BitSet();
+
+    /** Whether a broker or a restore has written a row. Until then, the store can still become the target of a restore. */
+    boolean isStoreUsed;
 
     /** See {@link SourceFormats#getEndOfHistoryMillis}. */
     long endOfHistoryMillis = Long.MAX_VALUE;
@@ -52,8 +66,16 @@ final class FollowerState {
         commitBytes = 0;
     }
 
-    /** Notes a format row among the next {@code mutations} of {@code shard}. */
+    /** Returns whether the rows so far are those of a cluster, and not of a new store, an unfinished restore or a standby. */
+    boolean hasClusterRows() {
+        return isStoreUsed && unfinishedShards.isEmpty();
+    }
+
+    /** Notes the first use of the store, and a format row, among the next {@code mutations} of {@code shard}. */
     void recordFormat(int shard, Mutations mutations) {
+        for (var row = mutations.createReader(); !isStoreUsed && row.readNext(); )
+            isStoreUsed =
+                    !STORE_KEYS.contains(ByteBuffer.wrap(mutations.getArray(), row.getKeyOffset(), row.getKeyLength()));
         FormatRecord format = SourceFormats.findLastRow(mutations);
         if (format == null) return;
         unfinishedShards.set(shard, RestoredRows.isUnfinished(format));
@@ -66,6 +88,7 @@ final class FollowerState {
         output.writeInt(cursor.length).writeBytes(cursor).writeLong(rowBytes).writeLong(commitBytes);
         byte[] unfinishedBits = unfinishedShards.toByteArray();
         output.writeInt(unfinishedBits.length).writeBytes(unfinishedBits).writeLong(endOfHistoryMillis);
+        output.writeBoolean(isStoreUsed);
         shards.entries.forEach(entry -> {
             StreamPosition position = entry.position();
             LogPosition log = position.log();
@@ -94,6 +117,7 @@ final class FollowerState {
             state.unfinishedShards.or(BitSet.valueOf(ByteBufUtil.getBytes(input.readSlice(input.readInt()))));
             state.endOfHistoryMillis = input.readLong();
         }
+        state.isStoreUsed = formatVersion == 1 || input.readBoolean();
         while (input.isReadable()) {
             int group = input.readInt();
             var log = new LogPosition(input.readLong(), input.readLong(), input.readLong());

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last cut that a {@link Standby} can reach with the intact files of its directory.
  *
- * @param isFinal whether the source was sealed at the cut
+ * @param isFinal whether the source was sealed at the cut, and no file shows that it has served again
  * @param obstacle why the standby cannot apply the directory's further files, or null
  */
 record PromotedCut(
@@ -20,7 +20,7 @@ record PromotedCut(
         SegmentChain chain = standby.findChain(chains);
         if (chain == null)
             standby.checkSource(chains.get(0).readSegment(chains.get(0).getFirstNumber()));
-        PromotedCut selected = findReachableCut(standby, chain, chains.get(0), until);
+        PromotedCut selected = findReachableCut(standby, chain, chains, until);
         Instant start = Instant.ofEpochMilli(selected.cut.getStartMillis());
         Instant end = Instant.ofEpochMilli(selected.cut.getEndMillis());
         if (until != null && until.isBefore(end)) {
@@ -48,16 +48,17 @@ record PromotedCut(
 
     /** {@code chain} is that of the standby, or null if the directory lacks it. */
     private static PromotedCut findReachableCut(
-            Standby standby, @Nullable SegmentChain chain, SegmentChain newestChain, @Nullable Instant until)
+            Standby standby, @Nullable SegmentChain chain, List<SegmentChain> chains, @Nullable Instant until)
             throws IOException, InterruptedException {
+        SegmentChain newestChain = chains.get(0);
         var scan = new StandbyScan(standby, chain == null ? newestChain : chain);
-        boolean isFinal = scan.isSourceSealed();
+        long sealMillis = scan.getLastSealMillis();
         IOException obstacle = newestChain.equals(chain) ? null : standby.createOtherChainError(newestChain);
         SegmentHeader last = null;
         try {
             for (SegmentHeader next; chain != null && (next = scan.verifyNextCut(until)) != null; ) {
                 last = next;
-                isFinal = scan.isSourceSealed();
+                sealMillis = scan.getLastSealMillis();
             }
         } catch (IOException e) {
             obstacle = e;
@@ -65,10 +66,26 @@ record PromotedCut(
         StandbyCut cut = chain == null || last == null
                 ? standby.findCurrentCut(chain)
                 : Standby.describeCut(chain.readSegment(last.number()));
-        if (cut != null) return new PromotedCut(cut, isFinal, obstacle == null ? null : obstacle.getMessage());
+        if (cut != null) {
+            boolean isFinal = sealMillis < Long.MAX_VALUE && !hasLaterHistory(chains, cut, sealMillis);
+            return new PromotedCut(cut, isFinal, obstacle == null ? null : obstacle.getMessage());
+        }
         throw obstacle != null
                 ? obstacle
                 : new IOException("the standby is beyond the selected cut, and needs the files through segment "
                         + standby.getMinCutNumber() + "; for an earlier time, restore into a new store");
+    }
+
+    /**
+     * A source loses its seal only by a return to older data, after which a follower begins a base. Returns whether a base after
+     * {@code cut} lacks the seal of {@code sealMillis}, even if that base has no cut yet.
+     */
+    private static boolean hasLaterHistory(List<SegmentChain> chains, StandbyCut cut, long sealMillis) {
+        for (SegmentChain chain : chains) {
+            FollowerState state = chain.findLastState();
+            if (state != null && state.baseStartMillis >= cut.getEndMillis() && state.endOfHistoryMillis > sealMillis)
+                return true;
+        }
+        return false;
     }
 }

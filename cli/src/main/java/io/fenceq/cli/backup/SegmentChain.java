@@ -74,6 +74,19 @@ record SegmentChain(SegmentDirectory directory, NavigableMap<Long, Long> followe
         return Segment.readFile(getFile(number));
     }
 
+    /** Returns the state in the last intact file, or null if there is none. */
+    @Nullable
+    FollowerState findLastState() {
+        for (long number : Lists.reverse(numbers)) {
+            try {
+                return readSegment(number).state();
+            } catch (IOException missingOrDamaged) {
+                // A reader that needs this file reports it.
+            }
+        }
+        return null;
+    }
+
     /** Returns the last intact header whose cut has ended by {@code until}, or at any time if that is null. Other files may be damaged. */
     @Nullable
     SegmentHeader findLastCut(@Nullable Instant until) {

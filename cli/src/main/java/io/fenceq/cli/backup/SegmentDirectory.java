@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -47,10 +48,7 @@ record SegmentDirectory(Path path) {
 
     /** Returns the chains that no other one continues at its end, with that of the newest follower first. */
     List<SegmentChain> listChains() throws IOException {
-        NavigableMap<Long, SegmentChain> partsById = new TreeMap<>();
-        listNumbersByFollowerId()
-                .forEach((id, numbers) ->
-                        partsById.put(id, new SegmentChain(this, ImmutableSortedMap.of(numbers.get(0), id), numbers)));
+        NavigableMap<Long, SegmentChain> partsById = listPartsByFollowerId();
         List<SegmentChain> chains = new ArrayList<>();
         Set<Long> continuedIds = new HashSet<>();
         for (long lastId : partsById.descendingKeySet()) {
@@ -77,6 +75,31 @@ record SegmentDirectory(Path path) {
         List<SegmentChain> chains = listChains();
         if (chains.isEmpty()) throw new IOException(path + " has no file of a continuous fenceq backup");
         return chains;
+    }
+
+    /** Throws if the files are of several stores, because their times do not show which store has served the clients. */
+    void checkSingleStore() throws IOException {
+        Map<Long, List<String>> lastFilesByClusterId = new LinkedHashMap<>();
+        for (SegmentChain part : listPartsByFollowerId().values()) {
+            FollowerState state = part.findLastState();
+            if (state == null) continue;
+            lastFilesByClusterId
+                    .computeIfAbsent(state.clusterId, unused -> new ArrayList<>())
+                    .add(part.getFile(part.getLastNumber()).getFileName().toString());
+        }
+        if (lastFilesByClusterId.size() > 1) {
+            throw new IOException(path + " has the backups of several stores; give each store its own directory."
+                    + " Files with the same ID after the number belong together. The last files of each store are "
+                    + lastFilesByClusterId.values());
+        }
+    }
+
+    private NavigableMap<Long, SegmentChain> listPartsByFollowerId() throws IOException {
+        NavigableMap<Long, SegmentChain> partsById = new TreeMap<>();
+        listNumbersByFollowerId()
+                .forEach((id, numbers) ->
+                        partsById.put(id, new SegmentChain(this, ImmutableSortedMap.of(numbers.get(0), id), numbers)));
+        return partsById;
     }
 
     /**

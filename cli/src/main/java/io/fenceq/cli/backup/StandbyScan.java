@@ -44,9 +44,12 @@ final class StandbyScan {
         return null;
     }
 
-    /** Returns whether every shard of the source is sealed after the verified files. */
-    boolean isSourceSealed() {
-        return formatsByShard.stream().allMatch(FormatRecord::getIsSealed);
+    /** Returns the Unix time of the last seal after the verified files, or {@link Long#MAX_VALUE} if a shard has none. */
+    long getLastSealMillis() {
+        return formatsByShard.stream()
+                .mapToLong(SourceFormats::getEndOfHistoryMillis)
+                .max()
+                .orElseThrow();
     }
 
     private void verifyNextSegment() throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package io.fenceq.cli.backup;
 
+import static io.fenceq.store.testing.KnownIssue.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -433,6 +435,52 @@ final class ContinuousBackupTest {
         writeCuts(follower, 1);
         assertEquals(now.toEpochMilli(), follower.getStatus().lastCutMillis());
         assertEquals(statesByCutEnd.lastEntry().getValue(), restoreState(null));
+    }
+
+    @Test
+    void reportsNoCutBeforeTheFirstUseOfTheStore() throws Exception {
+        BackupFollower follower = startFollower();
+        moveRandomShard();
+        while (follower.copyRows()) follower.readCommits();
+        for (int count = 0; count < 5; count++) assertFalse(follower.writeCut());
+        follower.saveProgress();
+        assertFalse(startFollower().writeCut());
+        assertFails("has no cut yet", () -> restoreState(null));
+
+        commitRows(source, 0, RestoredRows.createFinishedFormatRow());
+        follower.readCommits();
+        follower.saveProgress();
+        assertTrue(startFollower().isReadyForCut());
+        writeCuts(startFollower(), 1);
+        assertEveryCutRestores();
+    }
+
+    /** Without its first files, the second backup looks like a continuation of the first. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void refusesADirectoryWithTheBackupsOfSeveralStores(int firstKeptNumber, @TempDir Path otherDirectory)
+            throws Exception {
+        writeCuts(startFollower(), 2);
+        Path shipped = directory;
+        directory = otherDirectory;
+        source = new InMemoryShardStream(2, SHARD_COUNT, 2);
+        writeCuts(startFollower(), 5);
+        new SegmentDirectory(directory).deleteSegmentsBefore(firstKeptNumber);
+        copySegments(directory, shipped, false);
+        directory = shipped;
+
+        assertFails("several stores", () -> restoreState(null));
+        assertFails("several stores", () -> restoreState(statesByCutEnd.firstKey()));
+        assertFails("several stores", () -> new ContinuousBackup(directory, null).verifyAllSegments());
+    }
+
+    /** See docs/known-issues.md. */
+    @Test
+    void restartedFollowerContinuesAfterADamagedLastFile() throws Exception {
+        writeCuts(startFollower(), 3);
+        Files.write(getSegment(3), new byte[10]);
+
+        expectFailure("is damaged", () -> assertDoesNotThrow(this::startFollower));
     }
 
     private void assertEveryCutRestores() throws Exception {

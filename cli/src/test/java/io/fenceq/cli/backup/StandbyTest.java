@@ -333,6 +333,42 @@ final class StandbyTest {
         assertTrue(targetShards.get(0).describeRows().containsKey("00"), "data-loss marker");
     }
 
+    /** To the follower, a return to data from before the seal is a gap, after which the format rows are unsealed. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void refusesAFinalCutAfterTheSourceHasServedAgain(boolean hasLaterCut) throws Exception {
+        writeCuts(1);
+        startStandby();
+        writeFinalCut();
+        Instant finalCutTime = now;
+        now = now.plusSeconds(1);
+        for (int shard = 0; shard < SHARD_COUNT; shard++)
+            ContinuousBackupTest.commitRows(source, shard, RestoredRows.createFinishedFormatRow());
+        source.forgetReaders();
+        source.truncateLogs(0);
+        startFollower().readCommits();
+        if (hasLaterCut) writeCuts(1);
+
+        assertFails(hasLaterCut ? "has a gap at" : "is not the final cut", () -> promoteStandby(null, false));
+        assertFails("add --source-stopped", () -> promoteStandby(finalCutTime.plusMillis(1), false));
+        assertFalse(promoteStandby(finalCutTime.plusMillis(1), true).isLossless());
+    }
+
+    @Test
+    void promotesAFinalCutBesideANewBackupOfTheSealedSource(@TempDir Path newDisk) throws Exception {
+        writeCuts(1);
+        startStandby();
+        writeFinalCut();
+        now = now.plusSeconds(1);
+        Path shipped = directory;
+        directory = newDisk;
+        writeCuts(1);
+        ContinuousBackupTest.copySegments(newDisk, shipped, false);
+        directory = shipped;
+
+        assertTrue(promoteStandby(null, false).isLossless());
+    }
+
     @Test
     void overwritesNoPromotedShardAfterShard0HasReturnedToAnEarlierCopy() throws Exception {
         writeCuts(1);

@@ -2,6 +2,7 @@ package io.fenceq.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.hash.Hashing;
@@ -23,6 +24,7 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.ListEventsResponse;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -131,6 +133,28 @@ class ChangeFeedTest {
                 currentCursor, broker.call(createListing("")).getListEvents().getCursor());
         broker.enqueueTasks("charges", "account", "b");
         assertEquals(List.of("ENQUEUED b"), readEvents());
+    }
+
+    @Test
+    void refusesACursorWithoutClusterIdAtAnotherClusterOfAnEarlierRelease() {
+        broker.enqueueTasks("charges", "account", "a");
+        readEvents();
+        cursor = removeClusterId(cursor);
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> {
+            if (key[0] == RowKeys.FORMAT && key.length == 1)
+                return RowValues.parseValue(FormatRecord.parser(), value).toBuilder()
+                        .setOriginalClusterId(2)
+                        .build()
+                        .toByteArray();
+            if (key[0] != RowKeys.GROUP_NAME) return value;
+            GroupRecord.Builder group = RowValues.parseValue(GroupRecord.parser(), value).toBuilder();
+            if (group.hasFeed()) group.getFeedBuilder().clearRequiresClusterId();
+            return group.build().toByteArray();
+        }));
+
+        boolean isAccepted = broker.await(broker.submit(createListing(""))).hasListEvents();
+
+        KnownIssue.expectFailure("the cursor was accepted", () -> assertFalse(isAccepted, "the cursor was accepted"));
     }
 
     /** Returns the text that release 0.5.0 issued for the same position. */

@@ -10,10 +10,13 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.UnknownFieldSet;
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.TaskRecords;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +77,26 @@ class CorrectionTest {
         LeasedTask repeated = broker.leaseTask("a");
         assertEquals(lost.getIdempotencyKey(), repeated.getIdempotencyKey());
         assertTrue(repeated.getAttempt() > lost.getAttempt());
+    }
+
+    @Test
+    void correctionOfRelease050ThatARestoreHasUndoneGetsTheSameKeyAgain() {
+        var snapshot = broker.takeSnapshot();
+        broker.call(createCorrection("right"));
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> {
+            if (key[0] != RowKeys.TASK) return value;
+            var task = TaskRecords.parseRecord(value).toBuilder();
+            if (task.hasCorrections())
+                task.getCorrectionsBuilder().clearId().clearFirstPayloadDigest().clearFirstId();
+            return task.build().toByteArray();
+        }));
+        String lostKey = broker.leaseTask("a").getIdempotencyKey();
+        broker.restoreShards(snapshot, shard -> true);
+        broker.call(createCorrection("right"));
+
+        String repeatedKey = broker.leaseTask("a").getIdempotencyKey();
+
+        KnownIssue.expectFailure("idempotencyKey", () -> assertEquals(lostKey, repeatedKey, "idempotencyKey"));
     }
 
     @Test

@@ -4,11 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.TextFormat;
+import io.fenceq.core.access.Principal;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.ListEventsResponse;
+import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,6 +46,22 @@ class FeedLimitTest {
         assertEquals(
                 1,
                 broker.call("list_events {group: 'payments'}").getListEvents().getEventsCount());
+    }
+
+    @Test
+    void disconnectedReadersRefuseNoOtherReader() throws TextFormat.ParseException {
+        SingleBroker broker = createFeed(/* maxPendingBytes= */ 1 << 20);
+        Request listing = TextFormat.parse("list_events {group: 'payments' wait_millis: 20000}", Request.class);
+        for (int index = 0; index < 7; index++) {
+            Runnable disconnect = broker.getGateway().submit(Principal.ANONYMOUS, listing, response -> {});
+            broker.advanceMillis(100);
+            disconnect.run();
+        }
+        broker.advanceMillis(2_000);
+
+        Response response = broker.await(broker.submit("list_events {group: 'payments'}"));
+
+        KnownIssue.expectFailure("OVERLOADED", () -> assertTrue(response.hasListEvents(), response.toString()));
     }
 
     @Test

@@ -4,13 +4,17 @@ import static io.fenceq.protocol.v1.ErrorCode.PERMISSION_DENIED;
 import static io.fenceq.protocol.v1.ErrorCode.QUEUE_CONFLICT;
 import static io.fenceq.protocol.v1.ErrorCode.QUEUE_NOT_FOUND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every copy of a change gets the success or the final refusal of the first. */
 class RecordedOutcomeTest {
@@ -68,6 +72,22 @@ class RecordedOutcomeTest {
         broker.assertFails(QUEUE_CONFLICT, split);
 
         assertEquals(2, broker.call("get_group {group: 'g'}").getGetGroup().getPartitionCount());
+    }
+
+    /** The gateway denies the scope "g", which lacks the request's queue. The owner denies "q", which lacks "foreign". */
+    @ParameterizedTest
+    @ValueSource(strings = {"g", "q"})
+    void deniedPauseOfAKeyStaysDenied(String scope) {
+        broker.call(CREATION);
+        broker.call("create_queue {queue: 'foreign' ordering_group: 'g'}");
+        String pause = "update_ordering_key {queue: 'q' ordering_key: 'a' paused: true request_id: 'pause'}";
+        broker.setPrincipal(new Principal("scoped", "ID", EnumSet.allOf(Action.class), List.of(scope)));
+        broker.assertFails(PERMISSION_DENIED, pause);
+        broker.setPrincipal(new Principal("scoped", "ID", EnumSet.allOf(Action.class), List.of("q", "foreign")));
+
+        boolean isApplied = broker.await(broker.submit(pause)).hasUpdateOrderingKey();
+
+        KnownIssue.expectFailure("the copy was applied", () -> assertFalse(isApplied, "the copy was applied"));
     }
 
     @Test

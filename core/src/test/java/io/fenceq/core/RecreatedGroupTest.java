@@ -2,7 +2,11 @@ package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.store.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class RecreatedGroupTest {
@@ -23,6 +27,28 @@ class RecreatedGroupTest {
             broker.call("delete_queue {queue: 'payouts'}");
             broker.restart();
         }
+    }
+
+    @Test
+    void taskIdsExceedThoseOfAGroupThatWasDeletedBeforeRelease041() {
+        broker.createQueue("payouts", "");
+        for (int index = 0; index <= 10; index++) broker.enqueueTasks("payouts", "account-7", "payout-" + index);
+        long deletedTaskId = broker.getTask("payouts", "payout-10").getTaskId();
+        broker.drainTasks();
+        broker.call("delete_queue {queue: 'payouts'}");
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> key[0] == RowKeys.CATALOG && key.length == 1
+                ? RowValues.parseValue(CatalogRecord.parser(), value).toBuilder()
+                        .clearMaxDeletedTaskId()
+                        .build()
+                        .toByteArray()
+                : value));
+        broker.createQueue("payouts", "");
+        broker.enqueueTasks("payouts", "account-7", "new");
+
+        long newTaskId = broker.leaseTask("new").getTaskId();
+
+        KnownIssue.expectFailure(
+                " follows ", () -> assertTrue(newTaskId > deletedTaskId, newTaskId + " follows " + deletedTaskId));
     }
 
     @Test

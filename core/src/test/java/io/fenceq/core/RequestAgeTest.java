@@ -12,6 +12,7 @@ import com.google.protobuf.TextFormat;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,6 +137,21 @@ class RequestAgeTest {
         broker.setReadsFailing(false);
 
         assertTrue(broker.await(responses).getEnqueueTask().getDuplicate());
+    }
+
+    @Test
+    void callFromWithinTheRetentionCreatesNoTaskAfterTheGracePeriod() {
+        long retentionMillis = 4 * TASK_KEY_GRACE_MILLIS;
+        broker.call("update_queue {queue: 'q' settings {task_key_retention_millis: " + retentionMillis + "}}");
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        long lateMillis = 2 * TASK_KEY_GRACE_MILLIS;
+        broker.advanceMillis(retentionMillis + lateMillis);
+
+        broker.await(broker.submit(formatEnqueue("charge", "call_order {age_millis: " + (lateMillis + 5_000) + "}")));
+
+        List<String> taskKeys = broker.drainTasks();
+        KnownIssue.expectFailure("repeated tasks", () -> assertEquals(List.of(), taskKeys, "repeated tasks"));
     }
 
     @Test

@@ -21,8 +21,10 @@ import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.SearchTasksResponse;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +70,30 @@ class SharedGroupTest {
                         search);
             }
         }
+    }
+
+    @Test
+    void searchByAPrefixOfOver500QueuesFindsTheOrderingKeysOfTheirGroups() {
+        createQueue("searched-last");
+        for (int index = 0; index < 2 * PARTITION_COUNT; index++)
+            broker.enqueueTasks("queue-0", "account-" + index, "charge-" + index);
+        assertEquals(List.of(), listMissedKeys("searched-"));
+
+        for (int index = 0; index < 500; index++) broker.createQueue("searched-" + index, "");
+
+        List<String> missedKeys = listMissedKeys("searched-");
+        KnownIssue.expectFailure("missed keys", () -> assertEquals(List.of(), missedKeys, "missed keys"));
+    }
+
+    private List<String> listMissedKeys(String prefix) {
+        return IntStream.range(0, 2 * PARTITION_COUNT)
+                .mapToObj(index -> "account-" + index)
+                .filter(orderingKey -> broker.call(
+                                "search_tasks {text: '%s' prefix: '%s'}".formatted(orderingKey, prefix))
+                        .getSearchTasks()
+                        .getOrderingKeysList()
+                        .isEmpty())
+                .toList();
     }
 
     @Test

@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.TaskRecords;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.Signal;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +108,27 @@ class SignalTest {
             assertTrue(broker.call(createSignal("a", "settled", "ok"))
                     .getSendSignal()
                     .getLate());
+    }
+
+    @Test
+    void signalIsLateForATaskThatContinuedWithoutARecordOfItsTimeout() {
+        broker.enqueueTasks("charges", "account", "a");
+        awaitSignal(broker.leaseTask("a"));
+        broker.advanceMillis(60_100);
+        String receipt = leaseStep("a").getReceipt();
+        broker.call("complete_task {receipt: '" + receipt + "' next_step {queue: 'charges' payload: ''}}");
+        // Release 0.5.0 did not store timed_out_names.
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> {
+            if (key[0] != RowKeys.TASK) return value;
+            var task = TaskRecords.parseRecord(value).toBuilder();
+            if (task.hasSignals()) task.getSignalsBuilder().clearTimedOutNames();
+            return task.build().toByteArray();
+        }));
+
+        boolean isLate =
+                broker.call(createSignal("a", "settled", "ok")).getSendSignal().getLate();
+
+        KnownIssue.expectFailure("the signal is timely", () -> assertTrue(isLate, "the signal is timely"));
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.fenceq.protocol.v1.RepairTasksResponse;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -376,6 +377,24 @@ class SplitTest {
         assertEquals(5, enqueueTask(key, "third", "").getPartition());
         assertEquals(1, broker.leaseTasks().size(), "the key's concurrent leases");
         assertEquals(TaskState.CANCELLED, enqueueTask(key, "first", "").getState());
+    }
+
+    @Test
+    void reportsNoCompletedTaskAsCancelledAfterALoss() {
+        String key = findKey(5);
+        broker.createQueue("charges", "");
+        enqueueTask(key, "first", "");
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        broker.drainTasks();
+        assertEquals(TaskState.COMPLETED, enqueueTask(key, "first", "").getState());
+        splitGroup(PARTITION_COUNT);
+        enqueueTask(key, "second", "");
+        broker.restoreShards(snapshot, shard -> shard == 0);
+
+        TaskState state = enqueueTask(key, "first", "").getState();
+
+        KnownIssue.expectFailure(
+                "the task is cancelled", () -> assertFalse(state == TaskState.CANCELLED, "the task is cancelled"));
     }
 
     @Test

@@ -6,13 +6,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.client.ClientOptions;
 import io.fenceq.client.FenceqClient;
+import io.fenceq.client.FenceqException;
 import io.fenceq.client.Task;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.embedded.EmbeddedServer;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.postgres.LocalPostgres;
+import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.store.testing.RequiresPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -131,6 +135,39 @@ class OutboxTest {
         assertEquals(List.of("account-1/0", "account-1/1"), listTaskKeys());
     }
 
+    @Test
+    void repeatsNoTaskAfterTaskKeyRetentionWithoutRelay() throws Exception {
+        client.getAdmin()
+                .updateQueue(
+                        queue,
+                        QueueSettings.newBuilder()
+                                .setTaskKeyRetentionMillis(10_000)
+                                .build());
+        // The state after a relay has failed between its enqueue and its record of that.
+        Outbox.addTask(connection, queue, createTask("account-1", "charge"));
+        client.enqueueTask(queue, createTask("account-1", "charge"));
+        assertEquals(List.of("charge"), receiveTaskKeys(1));
+        while (hasTask("account-1", "charge")) Thread.sleep(50);
+        // A repeat's age is an upper bound, so the relay starts well after the retention's end.
+        Thread.sleep(1_000);
+
+        startRelay();
+        postgres.waitUntilTrue(IS_DRAINED);
+
+        List<String> taskKeys = listTaskKeys();
+        KnownIssue.expectFailure("repeated tasks", () -> assertEquals(List.of(), taskKeys, "repeated tasks"));
+    }
+
+    private boolean hasTask(String orderingKey, String taskKey) {
+        try {
+            client.getTask(queue, taskKey, orderingKey);
+            return true;
+        } catch (FenceqException e) {
+            assertEquals(ErrorCode.TASK_NOT_FOUND, e.getCode());
+            return false;
+        }
+    }
+
     /** The update has the effect of a failover to a standby that lacks the first transaction, and so reuses its row ID. */
     @ParameterizedTest
     @CsvSource({"true, refund", "false, refund", "true, lost", "false, lost"})
@@ -175,6 +212,32 @@ class OutboxTest {
 
         try {
             assertEquals(List.of("payout"), receiveTaskKeys(1));
+        } finally {
+            // Ends the retries, for which the relay's close would wait.
+            client.getAdmin().deleteQueue(refundQueue);
+        }
+    }
+
+    @Test
+    void relaysOtherAccountWhileMoreRowsThanBothWindowsHoldAreRetried() throws Exception {
+        String refundQueue = queue + "-refunds";
+        client.createQueue(refundQueue, refundQueue);
+        Outbox.addTasks(
+                connection,
+                refundQueue,
+                IntStream.range(0, 45_000)
+                        .mapToObj(index -> createTask("account-" + index, "refund-" + index)
+                                .withPredecessor(refundQueue, "missing"))
+                        .toList());
+        Outbox.addTask(connection, queue, createTask("other", "payout"));
+        relays.add(OutboxRelay.start(
+                DATA_SOURCE, ClientOptions.of(List.of(server.getAddress())).withCallTimeout(Duration.ofMinutes(10))));
+
+        try {
+            // The row waits for the call timeout of 10 minutes, so a slow machine does not change the outcome.
+            for (int pollCount = 0; pollCount < 100 && !hasTask("other", "payout"); pollCount++) Thread.sleep(100);
+            List<String> taskKeys = listTaskKeys();
+            KnownIssue.expectFailure("relayed tasks", () -> assertEquals(List.of("payout"), taskKeys, "relayed tasks"));
         } finally {
             // Ends the retries, for which the relay's close would wait.
             client.getAdmin().deleteQueue(refundQueue);

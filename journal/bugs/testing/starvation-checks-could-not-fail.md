@@ -10,6 +10,7 @@
 number of tasks before it. `PriorityModelTest` and `FairnessModelTest` compare random mixes with the documented shares.
 
 **A false alarm.** `FairTurns` counted the leases that were committed while the rows of the waiting task were read, of which a worker with 20 slots can start more than the limit of 12. It now ignores those for 100 ms, if the stored round shows that the task has had its turn.
+That is weaker than the check of 0.5.0, which failed 1 of 700 seeds with 13 leases, because a skipped task has the same stored round. For a key that was idle, at most 20 leases are ignored.
 Seed 5031511 may have been such a case; it was not traced.
 
 **Open.** The new phase showed lags that the round-robins cause, in about one seed in 100, all with split groups. `LaggingPartitionScenarioTest` has each as an expected failure, and the phase omits them: it has one worker, a permit per partition, and no splits.

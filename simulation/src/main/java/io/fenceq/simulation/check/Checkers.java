@@ -32,6 +32,9 @@ public final class Checkers {
     /** Without a fault, an owner's bound of a request's delay exceeds the time since its arrival by two latencies and the rounding. */
     private static final long MAX_DELAY_ERROR_NANOS = 10 * Scheduler.MILLI;
 
+    /** A graceful hand-over may outlast a timeout up to this one, but no longer one. */
+    private static final long MAX_EXEMPT_TIMEOUT_NANOS = Scheduler.SECOND;
+
     private final Scheduler scheduler;
     private final CommittedState state;
     private final List<Invariant> invariants;
@@ -173,8 +176,10 @@ public final class Checkers {
     /** An enqueue must be refused once its caller has stopped waiting. The outcome is then unknown if an earlier copy is in doubt. */
     private boolean isTimeout(Request request, long arrivalNanos, EnqueueResult result) {
         ErrorCode code = result.getProblem().getCode();
+        long timeoutNanos = Enqueues.getTimeoutNanos(request);
         return (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN)
-                && scheduler.getTimeNanos() - arrivalNanos + MAX_DELAY_ERROR_NANOS >= Enqueues.getTimeoutNanos(request);
+                && timeoutNanos <= MAX_EXEMPT_TIMEOUT_NANOS
+                && scheduler.getTimeNanos() - arrivalNanos + MAX_DELAY_ERROR_NANOS >= timeoutNanos;
     }
 
     /** Puts the checks between a client's connection and {@code acceptor}, the broker. */

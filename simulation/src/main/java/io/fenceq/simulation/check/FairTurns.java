@@ -11,8 +11,10 @@ import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /**
@@ -27,7 +29,7 @@ final class FairTurns implements Invariant {
     /** As many as the workers have slots, because all their leases can start while the rows of one are read. */
     private static final int MAX_OVERTAKING_LEASES = 20;
 
-    /** Any number of leases can be committed while the rows of a task that has had its turn are read. */
+    /** Further leases can be committed while the rows of a task that has had its turn are read. Their number is bounded for an idle key. */
     private static final long MAX_READ_MILLIS = 100;
 
     private record Key(long queueId, String fairnessKey) {
@@ -37,9 +39,11 @@ final class FairTurns implements Invariant {
     }
 
     /** The leases of other keys since a key got its first ready task, or since one of its tasks left that state. */
-    private record Wait(long startMillis, Multiset<Key> leases) {}
+    private record Wait(long startMillis, boolean wasKeyIdle, Multiset<Key> leases, Multiset<Key> leasesDuringRead) {}
 
     private static final class ShardKeys {
+        Set<Key> readyKeys = Set.of();
+
         final Map<Key, Wait> waitsByKey = new HashMap<>();
 
         /** The number of later tasks that have overtaken a ready task, by its ID. */
@@ -62,6 +66,7 @@ final class FairTurns implements Invariant {
     public void checkCommit(AppliedCommit commit) {
         CommittedShard shard = commit.shard();
         List<TaskRecord> regularTasks = new ArrayList<>();
+        Set<Key> readyKeys = new HashSet<>();
         for (CommittedTask task : shard.liveTasks) {
             TaskRecord record = task.record;
             boolean isReady = record.getState() == TaskState.READY;
@@ -75,16 +80,19 @@ final class FairTurns implements Invariant {
                     "%s has fairnessRound=%s",
                     task,
                     record.getFairnessRound());
+            if (isReady) readyKeys.add(Key.of(record));
             if (needsRound) regularTasks.add(record);
         }
         shard.partitionsByQueueId.forEach((queueId, partition) ->
                 checkIndex(shard, queueId, partition.record().getFairTasks().getIndex(), TaskRecord::getFairnessRound));
-        if (!isStarted) return;
         ShardKeys keys = keysByShardId.computeIfAbsent(shard.id, id -> new ShardKeys());
+        Set<Key> previousReadyKeys = keys.readyKeys;
+        keys.readyKeys = readyKeys;
+        if (!isStarted) return;
         if (keys.tenureEpoch != 0 && keys.tenureEpoch != commit.lease().tenureEpoch())
             keys.tenureStartMillis = commit.lease().shardTimeMillis();
         keys.tenureEpoch = commit.lease().tenureEpoch();
-        checkTurns(commit, regularTasks, keys);
+        checkTurns(commit, regularTasks, previousReadyKeys, keys);
     }
 
     /** Checks the record of the index of the tasks whose rank is not 0. */
@@ -109,7 +117,8 @@ final class FairTurns implements Invariant {
     }
 
     /** {@code regularTasks} are ready after the commit, and inherit no priority. */
-    private static void checkTurns(AppliedCommit commit, List<TaskRecord> regularTasks, ShardKeys keys) {
+    private static void checkTurns(
+            AppliedCommit commit, List<TaskRecord> regularTasks, Set<Key> previousReadyKeys, ShardKeys keys) {
         List<AppliedCommit.TaskChange> changes = commit.changes();
         for (AppliedCommit.TaskChange change : changes) {
             if (change.before().getState() != TaskState.READY) continue;
@@ -122,16 +131,24 @@ final class FairTurns implements Invariant {
             Key leasedKey = Key.of(change.after());
             keys.waitsByKey.forEach((key, wait) -> checkInvariant(
                     key.queueId != leasedKey.queueId
-                            || isReading(commit, regularTasks, key, wait)
-                            || wait.leases.add(leasedKey, 1) < MAX_LEASES_OF_OTHER_KEY,
-                    "%s has waited for the leases %s",
+                            || (isReading(commit, regularTasks, key, wait)
+                                    ? wait.leasesDuringRead.add(leasedKey, 1) < MAX_OVERTAKING_LEASES
+                                            || !wait.wasKeyIdle
+                                    : wait.leases.add(leasedKey, 1) < MAX_LEASES_OF_OTHER_KEY),
+                    "%s has waited for the leases %s, and during a read for %s",
                     key,
-                    wait.leases));
+                    wait.leases,
+                    wait.leasesDuringRead));
             if (change.before().getState() == TaskState.READY) checkOrder(change.before(), regularTasks, keys);
         }
         for (TaskRecord task : regularTasks)
             keys.waitsByKey.computeIfAbsent(
-                    Key.of(task), key -> new Wait(commit.lease().shardTimeMillis(), HashMultiset.create()));
+                    Key.of(task),
+                    key -> new Wait(
+                            commit.lease().shardTimeMillis(),
+                            task.getFairnessRound() != 0 && !previousReadyKeys.contains(key),
+                            HashMultiset.create(),
+                            HashMultiset.create()));
     }
 
     /** Returns whether the round of a task of {@code key} has passed, and its lease or its rank can still be waiting for a read. */

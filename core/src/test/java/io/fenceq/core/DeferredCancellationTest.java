@@ -77,6 +77,31 @@ class DeferredCancellationTest {
     }
 
     @Test
+    void cancelsSuccessorsOfTaskThatIsMovedToDeadLetterQueue() {
+        cancelAfterAttempt("CANCEL_SUCCESSORS");
+        broker.failTask(attempt, "moved_to_queue: 'payouts-dead'");
+        broker.advanceMillis(1_000);
+
+        assertEquals(List.of(), broker.drainTasks());
+        assertEquals(TaskState.CANCELLED, broker.getTask("payouts", "a").getState());
+    }
+
+    @Test
+    void publishesRequestAndWithdrawalButNoRetryByFilter() {
+        String group = broker.call("get_queue {queue: 'payouts'}").getGetQueue().getOrderingGroup();
+        broker.call("update_group {group: '%s' event_retention_millis: 600000}".formatted(group));
+        cancelAfterAttempt("RELEASE_SUCCESSORS");
+        broker.call("repair_tasks {queue: 'payouts' action: RETRY state: LEASED}");
+        broker.call(REPAIR.formatted("action: RETRY reason: 'false alarm'"));
+
+        assertEquals(
+                List.of("CANCELLATION_REQUESTED paid by hand", "CANCELLATION_WITHDRAWN false alarm"),
+                broker.call("list_events {group: '%s'}".formatted(group)).getListEvents().getEventsList().stream()
+                        .map(event -> event.getType() + " " + event.getDetail())
+                        .toList());
+    }
+
+    @Test
     void cancelsNothingIfAttemptCompletes() {
         cancelAfterAttempt("CANCEL_SUCCESSORS");
         broker.completeTask(attempt);

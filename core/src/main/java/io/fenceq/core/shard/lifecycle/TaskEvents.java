@@ -51,6 +51,10 @@ final class TaskEvents {
         task.record.history.addEvent(event.setTime(context.getWallMillis())
                 .setAttempt(task.record.attempt)
                 .build());
+        publishEvent(task, event);
+    }
+
+    void publishEvent(TaskRow task, TaskEvent.Builder event) {
         feeds.recordTaskEvent(
                 task, partitions.getPartition(task), event.getType(), event.getActorBytes(), event.getDetail());
     }

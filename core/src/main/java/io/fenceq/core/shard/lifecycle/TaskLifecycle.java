@@ -341,7 +341,8 @@ public final class TaskLifecycle implements DeadlineHandler {
         if (!requireKeyRelease(operation, task)) return;
         task.record.outcome = Outcome.FAILED;
         events.addEvent(task, TaskEvent.Type.DEAD_LETTERED, targetQueue);
-        cancelTask(task, "moved to the dead-letter queue " + targetQueue, "");
+        if (task.record.pendingCancellation != null) makeRunnable(task, 0);
+        else cancelTask(task, "moved to the dead-letter queue " + targetQueue, "");
     }
 
     public void releaseAttempt(Operation operation, TaskRow task, long delayMillis) {
@@ -369,8 +370,24 @@ public final class TaskLifecycle implements DeadlineHandler {
         else if (requireKey(operation, task)) makeRunnable(task, 0);
     }
 
-    /** Sets or, with null, withdraws what happens to a leased task unless its attempt completes the step. */
-    public void setPendingCancellation(TaskRow task, @Nullable PendingCancellation cancellation) {
+    /** Cancels a leased task once its attempt has ended, unless that completes the step. */
+    public void requestCancellation(TaskRow task, PendingCancellation cancellation) {
+        events.publishEvent(
+                task,
+                TaskEvents.createEvent(TaskEvent.Type.CANCELLATION_REQUESTED, cancellation.getReason())
+                        .setActor(cancellation.getActor()));
+        setPendingCancellation(task, cancellation);
+    }
+
+    public void withdrawCancellation(TaskRow task, String reason, String actor) {
+        events.publishEvent(
+                task,
+                TaskEvents.createEvent(TaskEvent.Type.CANCELLATION_WITHDRAWN, reason)
+                        .setActor(actor));
+        setPendingCancellation(task, null);
+    }
+
+    private void setPendingCancellation(TaskRow task, @Nullable PendingCancellation cancellation) {
         checkState(task.getState() == TaskState.LEASED, "a pending cancellation in state %s", task.getState());
         task.record.pendingCancellation = cancellation;
         // The lease budget must count the changed record.

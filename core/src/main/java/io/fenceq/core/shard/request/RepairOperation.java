@@ -72,7 +72,8 @@ final class RepairOperation extends TaskKeyOperation {
         switch (repair.getAction()) {
             case RETRY -> {
                 String actor = request.getCaller().getName();
-                if (task.getState() == TaskState.LEASED) shard.lifecycle.setPendingCancellation(task, null);
+                if (task.getState() == TaskState.LEASED)
+                    shard.lifecycle.withdrawCancellation(task, repair.getReason(), actor);
                 else if (repair.hasPayload())
                     shard.lifecycle.correctTask(this, task, repair.getPayload(), repair.getReason(), actor);
                 else shard.lifecycle.retryTask(this, task, repair.getReason(), actor);
@@ -142,7 +143,9 @@ final class RepairOperation extends TaskKeyOperation {
             case RETRY ->
                 state == TaskState.BLOCKED
                                 || task.awaitsRetry()
-                                || (state == TaskState.LEASED && task.record.pendingCancellation != null)
+                                || (state == TaskState.LEASED
+                                        && task.record.pendingCancellation != null
+                                        && !request.hasSelection())
                         ? null
                         : "only a task that is blocked or awaits a retry can be retried";
             case RESCHEDULE, RUN_NOW ->
@@ -171,7 +174,7 @@ final class RepairOperation extends TaskKeyOperation {
                 : shard.lifecycle.requireKeyRelease(this, task) && checkExpectedSuccessors(List.of());
         if (!canCancel) return false;
         if (isDeferred(task)) {
-            shard.lifecycle.setPendingCancellation(
+            shard.lifecycle.requestCancellation(
                     task,
                     PendingCancellation.newBuilder()
                             .setReason(repair.getReason())

@@ -62,7 +62,7 @@ A queue's partitions can be in every set, so a replay must pause all of them.
 | Let the recovered shards' owners ask the catalog | Intact partitions would run until some request synchronized them, and a late shard could restart a replay that had ended |
 | **The command pauses the rows of all shards, and marks only those of its set** | Chosen. It is the code that PostgreSQL already used |
 
-Initial sets did not know each other. The first broker now stores their addresses with the binding, so the command needs no new option. An intact catalog reconciles when it finds its record restored.
+Initial sets did not know each other. The first broker now stores their addresses with the binding, so the command needs no option unless the set [has new addresses](bugs/store-recovery/copies-change-original.md). An intact catalog reconciles when it finds its record restored.
 A `--single-replica` node starts no replay by itself, because moving a development directory must not pause its queues.
 
 ## Costs

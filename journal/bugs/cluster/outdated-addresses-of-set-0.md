@@ -4,8 +4,8 @@ Found by an independent tester (a model). After set 0 had restarted with new add
 
 **Cause.** That command finds set 0 through the layout's copy, which only commands updated.
 
-**Fix.** The leader of a set's first group compares its nodes with the layout each second, and stores them in all sets if one is missing. An option for the addresses would have left every other client of the copy without them.
+**Wrong guess.** Each set's leader published its addresses by itself. A node cannot tell a move from a copy, so [a copy redirected its original](../store-recovery/copies-change-original.md), and that fix was reverted.
 
-**Cost.** One mostly idle thread per store node.
+**State.** Open. `store replicas --add` with a current replica of set 0 publishes the addresses.
 
-**Test.** `ReplicaSetsCommandTest.tellsTheOtherSetsOfTheNewAddressOfSetZero`.
+**Test.** `ReplicaSetsCommandTest.tellsTheOtherSetsOfTheNewAddressOfSetZero` expects the failure, and checks that workaround.

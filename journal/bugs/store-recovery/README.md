@@ -21,3 +21,4 @@
 - [`store recover` refused a majority with corrupt logs](recover-with-corrupt-logs.md)
 - [Overlapping recoveries left slots that replaced live shards](overlapping-recoveries.md)
 - [Recovering an added set erased set 0](added-set-erases-set-0.md)
+- [Recovering copies of a store changed the running original](copies-change-original.md)

@@ -16,7 +16,9 @@ import io.fenceq.store.raft.StoreNode;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
@@ -173,12 +175,78 @@ class ReplicaSetsCommandTest {
         Files.move(getPath(first), getPath(moved));
         startNode(moved, options -> options);
 
-        var admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
-        BlockingStore.retryUntil(
-                () -> assertDoesNotThrow(() -> admin.describeCluster(second, Duration.ofMinutes(1)))
-                        .findStoredLayout(),
-                layout -> layout.findSet(0).nodes().get(0).address().equals(moved));
+        KnownIssue.expectFailure(
+                "address of set 0", () -> assertEquals(moved, readStoredAddress(second, 0), "address of set 0"));
+
+        CommandOutcome.runCommand("store", "replicas", "--address=" + moved, "--add=node")
+                .assertSuccess("node");
+        assertEquals(moved, readStoredAddress(second, 0));
         assertRows(second, "kept");
+    }
+
+    @Test
+    void copyOfAnAddedSetLeavesTheLayoutOfTheOriginalUnchanged() throws Exception {
+        String first = startSet(options -> options);
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+
+        String copy = startCopy(second, options -> options);
+        var admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
+        admin.setRecoveryLock(copy, /* isLocked= */ true, Duration.ofMinutes(1));
+        BlockingStore.retryUntil(
+                () -> assertDoesNotThrow(() -> {
+                    admin.acceptDataLoss(copy, Duration.ofMinutes(1));
+                    return admin.getStatus(copy, Duration.ofMinutes(1));
+                }),
+                status -> status.groups().stream().allMatch(group -> group.canServeReads()));
+        admin.setRecoveryLock(copy, /* isLocked= */ false, Duration.ofMinutes(1));
+        // No event signals the absence of a write.
+        Thread.sleep(3_000);
+
+        assertEquals(second, readStoredAddress(first, 1));
+    }
+
+    @Test
+    void recoveryOfCopiedInitialSetsWritesOnlyToNamedSets() throws Exception {
+        UnaryOperator<StoreNodeOptions.Builder> firstOptions = options -> options.setReplicaSet(new ReplicaSet(0, 2));
+        UnaryOperator<StoreNodeOptions.Builder> secondOptions = options -> options.setReplicaSet(new ReplicaSet(1, 2));
+        String first = startSet(firstOptions);
+        String second = startSet(secondOptions);
+        String originals = first + "," + second;
+        writeRows(originals, "kept");
+        String firstCopy = startCopy(first, firstOptions);
+        String secondCopy = startCopy(second, secondOptions);
+
+        assertFails("may belong to the original of a copy", recoverSet(secondCopy));
+        recoverSet(firstCopy, "--other-sets=" + secondCopy).assertSuccess("has recovered");
+        recoverSet(secondCopy, "--other-sets=" + firstCopy).assertSuccess("has recovered");
+
+        assertRows(firstCopy + "," + secondCopy, "kept");
+        try (var writer = connectWriter(originals)) {
+            for (int shard = 0; shard < SHARD_COUNT; shard++)
+                assertEquals(OWNER, writer.readLease(shard).owner());
+        }
+    }
+
+    /** Returns the address of a new node on a copy of the directory of {@code address}, which keeps running. */
+    private String startCopy(String address, UnaryOperator<StoreNodeOptions.Builder> configure) throws Exception {
+        String copy = LoopbackPorts.reserveAddress();
+        nodesByAddress.remove(address).close();
+        CommandOutcome.runProcess(new ProcessBuilder(
+                "cp", "-a", getPath(address).toString(), getPath(copy).toString()));
+        startNode(address, configure);
+        startNode(copy, configure);
+        return copy;
+    }
+
+    private static String readStoredAddress(String address, int setIndex) throws Exception {
+        return new StoreAdmin(TransportSecurity.PLAINTEXT)
+                .describeCluster(address, Duration.ofMinutes(1))
+                .findStoredLayout()
+                .findSet(setIndex)
+                .nodes()
+                .get(0)
+                .address();
     }
 
     private static CommandOutcome changeSets(String address, String change) throws Exception {
@@ -225,9 +293,9 @@ class ReplicaSetsCommandTest {
         return directory.resolve(address.replace(':', '-'));
     }
 
-    private static BlockingWriter connectWriter(String address) throws Exception {
-        return new BlockingWriter(
-                loop -> RaftStoreClient.connect(loop, TransportSecurity.PLAINTEXT, List.of(address), "test"));
+    private static BlockingWriter connectWriter(String addresses) throws Exception {
+        return new BlockingWriter(loop ->
+                RaftStoreClient.connect(loop, TransportSecurity.PLAINTEXT, List.of(addresses.split(",")), "test"));
     }
 
     private static void writeRows(String address, String prefix) throws Exception {

@@ -64,11 +64,23 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
                 throw new IOException("this replica set does not know the others, whose queues must be paused too;"
                         + " give a node of each as --other-sets, and run this command again");
             }
+            if (!hasStoredAddress(initial)) {
+                throw new IOException("this replica set has new addresses, so those that it has stored for the others"
+                        + " may belong to the original of a copy; give a node of each other set as --other-sets,"
+                        + " and run this command again");
+            }
             return initial.withoutSet(set.replicaSet().index()).sets().stream()
                     .flatMap(other -> other.nodes().stream())
                     .map(ReplicaSetEntry.Node::address)
                     .toList();
         }
+    }
+
+    /** A copy cannot listen on an address of its running original. */
+    private boolean hasStoredAddress(StoreLayout stored) {
+        ReplicaSetEntry entry = stored.findSetById(set.layout().clusterId());
+        return entry != null
+                && entry.nodes().stream().map(ReplicaSetEntry.Node::address).anyMatch(set.replicaAddresses()::contains);
     }
 
     /**

@@ -57,7 +57,8 @@ final class StoreRecoverCommand implements Callable<Integer> {
             names = "--other-sets",
             split = ",",
             paramLabel = "HOST:PORT",
-            description = "A node of each other replica set, if sets have ever been added or removed.")
+            description =
+                    "A node of each other replica set, if sets have ever been added or removed, or have new addresses.")
     List<String> otherAddresses = List.of();
 
     @Option(

@@ -13,7 +13,6 @@ import io.fenceq.store.raft.consensus.SettingsMismatchException;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.disk.TimedDisk;
 import io.fenceq.store.raft.consensus.host.ConsensusHost;
-import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.rpc.SpaceLevel;
@@ -246,12 +245,6 @@ public final class StoreNode implements AutoCloseable {
                             options.nodeName(), recoveryLock, consensus, states, this::listShards, onFatalError))
                     .start();
         }
-        var publishedLayout = new AppliedLayout(states.get(0));
-        addResource(new AddressPublisher(
-                () -> new ClusterDescription(
-                        host.getLayout(), host.getReplicas(), host.getReplicaSet(), publishedLayout.getEncoded()),
-                () -> consensus.getLog(0).isLeader() && !host.isRecoveryLocked(),
-                security));
         if (!options.isKeptWhenSlow()) health.startProbing(new HealthSubject(consensus, eventLoop));
         if (recoveryLock.hasFile()) LOG.warn("Brokers are refused: {}", StoreServer.RECOVERY_LOCK_REASON);
         if (options.writeTimeouts().rate() > 0) LOG.warn("Fault injection is on: {}", options.writeTimeouts());

@@ -6,6 +6,9 @@
 - [A duplicate let the rest of its batch pass a recovery](duplicate-leads-batch-past-recovery.md)
 - [A group reused task IDs after the catalog lost its deletion](lost-deletion-reuses-task-ids.md)
 - [A group that was deleted after a recovery reused task IDs](deletion-after-recovery-reuses-task-ids.md)
+- [A recovery dropped a named set whose index another set had](known-set-with-used-index.md)
+- [A kept slot served again without being listed](kept-slot-serves-again.md)
+- [`store recover` reported a recovery that had paused no queue](already-recovered-without-pause.md)
 - [A lost disk stopped the store after a recovery from a rolled-back survivor](rolled-back-survivor.md)
 - [A lost disk stopped the store after `store recover --outdated-copies`](lost-disk-after-accepted-rollback.md)
 - [A lost disk that 0.4.0 wrote kept its abandoned state](lost-disk-of-earlier-release.md)

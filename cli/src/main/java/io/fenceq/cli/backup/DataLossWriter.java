@@ -85,11 +85,31 @@ public final class DataLossWriter {
         return historiesByShard;
     }
 
-    /** Returns whether each affected shard has the marker of a recovery, and no broker has served it since. */
+    /** Returns whether each affected shard has the marker of a recovery and only paused queues, and no broker has served it since. */
     public static boolean isMarkedAndUnused(BlockingWriter writer, IntPredicate isShardAffected)
             throws IOException, InterruptedException {
-        return readHistories(writer, isShardAffected).values().stream()
-                .allMatch(history -> history.isMarked() && !history.hasUnknownOrigin());
+        for (var entry : readHistories(writer, isShardAffected).entrySet()) {
+            ShardHistory history = entry.getValue();
+            // A node with --single-replica marks its shards, but pauses no queue.
+            if (!history.isMarked() || history.hasUnknownOrigin() || !areQueuesPaused(writer, entry.getKey()))
+                return false;
+        }
+        return true;
+    }
+
+    private static boolean areQueuesPaused(BlockingWriter writer, int shard) throws IOException, InterruptedException {
+        LeaseRecord lease = writer.readLease(shard);
+        for (int table : RestoredRows.PAUSED_TABLES) {
+            for (byte[] fromKey = RowKeys.forTable(table); fromKey != null; ) {
+                ReadResult.Rows page = scanPage(writer, shard, lease, lease.lastSequence(), table, fromKey);
+                for (ReadResult.Row row : page.rows()) {
+                    if (!Arrays.equals(row.value(), RestoredRows.convertValueInPlace(row.key(), row.value())))
+                        return false;
+                }
+                fromKey = RowKeys.getNextPageKey(page);
+            }
+        }
+        return true;
     }
 
     /** Returns the epoch of the current time. Throws unless that is above {@code storedEpoch}. */
@@ -145,16 +165,7 @@ public final class DataLossWriter {
         var rows = new Mutations.Builder();
         for (int table : RestoredRows.PAUSED_TABLES) {
             for (byte[] fromKey = RowKeys.forTable(table); fromKey != null; ) {
-                var scan = new ReadOperation.Scan(
-                        shard,
-                        lease.tenureEpoch(),
-                        sequence,
-                        fromKey,
-                        RowKeys.forTable(table + 1),
-                        MAX_PAGE_ROWS,
-                        StoreExporter.CHUNK_BYTES);
-                if (!(writer.readOperations(List.of(scan)).get(0) instanceof ReadResult.Rows page))
-                    throw new IOException("another process has acquired shard " + shard);
+                ReadResult.Rows page = scanPage(writer, shard, lease, sequence, table, fromKey);
                 // A cluster that never had a queue lacks the row that starts the replay.
                 if (shard == Context.CATALOG_SHARD
                         && table == RowKeys.CATALOG
@@ -169,6 +180,22 @@ public final class DataLossWriter {
             }
         }
         return sequence;
+    }
+
+    private static ReadResult.Rows scanPage(
+            BlockingWriter writer, int shard, LeaseRecord lease, long sequence, int table, byte[] fromKey)
+            throws IOException, InterruptedException {
+        var scan = new ReadOperation.Scan(
+                shard,
+                lease.tenureEpoch(),
+                sequence,
+                fromKey,
+                RowKeys.forTable(table + 1),
+                MAX_PAGE_ROWS,
+                StoreExporter.CHUNK_BYTES);
+        if (!(writer.readOperations(List.of(scan)).get(0) instanceof ReadResult.Rows page))
+            throw new IOException("another process has acquired shard " + shard);
+        return page;
     }
 
     private static void putPausedRow(Mutations.Builder rows, byte[] key, byte[] value) {

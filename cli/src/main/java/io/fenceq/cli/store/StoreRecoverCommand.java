@@ -121,7 +121,8 @@ final class StoreRecoverCommand implements Callable<Integer> {
                 return 0;
             }
             throw new IOException(
-                    "no replica is waiting for this command. Either no majority is lost, or not every replica is running");
+                    "no replica is waiting for this command. Either no majority is lost, or not every replica is running."
+                            + " For an outdated copy of a --single-replica node, add --outdated-copies");
         }
         System.out.println(CONSEQUENCES);
         if (!isLossAccepted) throw new IOException("nothing was changed; add --accept-data-loss to recover");

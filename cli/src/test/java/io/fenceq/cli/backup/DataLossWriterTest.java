@@ -92,6 +92,24 @@ class DataLossWriterTest {
                 .getIsRestored());
     }
 
+    @Test
+    void reportsNoRecoveryIfAMarkedShardHasARunningQueue() throws Exception {
+        var rows = new Mutations.Builder();
+        rows.put(createDescriptorKey(1), new byte[0], Mutations.NEVER_EXPIRES);
+        try (var writer = new BlockingWriter(this::connectStore)) {
+            writer.writeOperations(List.of(
+                    new WriteOperation.AcquireLease(1, 7, 0, "broker", 0),
+                    new WriteOperation.Commit(1, 7, 1, 1, 0, rows.build())));
+            writer.writeOperations(requireNonNull(
+                            DataLossWriter.readHistories(writer, shard -> true).get(1))
+                    .createMarkerOperations(1, writer.readLease(1), 8, 1_000));
+
+            assertFalse(DataLossWriter.isMarkedAndUnused(writer, shard -> shard == 1));
+            restoreShard(1);
+            assertTrue(DataLossWriter.isMarkedAndUnused(writer, shard -> shard == 1));
+        }
+    }
+
     private void restoreShard(int affectedShard) throws Exception {
         try (var writer = new BlockingWriter(this::connectStore)) {
             DataLossWriter.restoreInPlace(

@@ -113,7 +113,8 @@ public final class LayoutRepair {
         for (ShardLocation location : discardedLocations)
             checkDiscardable(location, survey, statesByShard, discardedLocations);
         statesByShard.forEach(states -> states.removeIf(state -> discardedLocations.contains(state.location())));
-        Map<Integer, SlotState> survivorsByShard = selectSurvivors(named, statesByShard, recoveredSetIndex);
+        Map<Integer, SlotState> survivorsByShard =
+                selectSurvivors(named, statesByShard, recoveredSetIndex, discardedLocations);
 
         List<ShardLocation> locations = new ArrayList<>();
         List<ShardMove> moves = new ArrayList<>();
@@ -147,14 +148,23 @@ public final class LayoutRepair {
 
     /** Omits a shard that has no complete state. */
     private Map<Integer, SlotState> selectSurvivors(
-            StoreLayout named, List<List<SlotState>> statesByShard, int recoveredSetIndex) throws IOException {
+            StoreLayout named,
+            List<List<SlotState>> statesByShard,
+            int recoveredSetIndex,
+            Set<ShardLocation> discardedLocations)
+            throws IOException {
         Map<Integer, SlotState> survivorsByShard = new LinkedHashMap<>();
         List<ShardLocation> divergedLocations = new ArrayList<>();
         for (int shard = 0; shard < named.getShardCount(); shard++) {
             ShardLocation location = named.getLocation(shard);
+            // A kept slot can lack writes from before the recovered copy, so only the operator can select it.
+            boolean hasDiscardedSlot = discardedLocations.stream()
+                    .anyMatch(discarded ->
+                            named.getShardOfSlot(discarded.slot()) == named.getShardOfSlot(location.slot()));
             // Another empty state would hide that the shard has lost all rows.
             List<SlotState> candidates = statesByShard.get(shard).stream()
                     .filter(state -> !isForeign(state.location())
+                            && (hasDiscardedSlot || !state.isKept())
                             && (!state.history().isEmpty()
                                     || state.history().emptiedEpoch() > 0
                                     || state.location().equals(location)))

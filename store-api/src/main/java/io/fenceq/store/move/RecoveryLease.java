@@ -42,7 +42,7 @@ public final class RecoveryLease {
      *
      * @param randomId new and positive
      * @param knownSets sets of this store, as their own copies of the layout have them. The latest layout can lack one after a
-     *     recovery that was not told of it.
+     *     recovery that was not told of it. Throws if another set has its index.
      */
     public static RecoveryLease acquireLease(
             SlotStore store, long randomId, List<ReplicaSetEntry> knownSets, Sleeper sleeper)
@@ -67,8 +67,17 @@ public final class RecoveryLease {
             StoreLayout layout = store.getLayout();
             if (stored != null && stored.version() >= layout.version()) layout = stored;
             for (ReplicaSetEntry set : knownSets) {
-                if (!set.isLeaving() && layout.findSetById(set.id()) == null && layout.findSet(set.index()) == null)
-                    layout = layout.withSet(set);
+                if (set.isLeaving() || layout.findSetById(set.id()) != null) continue;
+                if (layout.findSet(set.index()) != null) {
+                    throw new IOException(
+                            "the remaining layout has another replica set at index " + set.index()
+                                    + " than that of "
+                                    + set.nodes().stream()
+                                            .map(ReplicaSetEntry.Node::address)
+                                            .toList()
+                                    + ". Restore a copy from after that set's addition or, to give up its tasks, omit it from --other-sets");
+                }
+                layout = layout.withSet(set);
             }
             LayoutRow.commitLayout(
                     store, 0, lease, layout.withMoverId(acquired.moverId).withVersion(layout.version() + 1));

@@ -37,7 +37,7 @@ record SlotState(ShardLocation location, LeaseRecord lease, ShardHistory history
                     latest.removeIf(other -> state.history.includes(other.history));
                     latest.add(state);
                 });
-        removeUnlessAllMatch(latest, state -> Seals.isSealed(state.lease) && Seals.findTarget(state.lease) == null);
+        removeUnlessAllMatch(latest, SlotState::isKept);
         // Overlapping recoveries of 0.5.0 have left copies that nothing names, and that no broker has served.
         removeUnlessAllMatch(
                 latest, state -> state.history.hasUnknownOrigin() && !state.location.equals(namedLocation));
@@ -46,6 +46,11 @@ record SlotState(ShardLocation location, LeaseRecord lease, ShardHistory history
                 latest.stream().mapToLong(SlotState::getLastBranch).max().orElse(0);
         latest.removeIf(state -> state.getLastBranch() < lastBranch && isGroupRecovered.test(state.location.group()));
         return latest;
+    }
+
+    /** Returns whether an earlier recovery has sealed this slot, because its shard continued without these rows. */
+    boolean isKept() {
+        return Seals.isSealed(lease) && Seals.findTarget(lease) == null;
     }
 
     private long getLastBranch() {

@@ -108,6 +108,23 @@ final class LayoutRepairTest {
     }
 
     @Test
+    void emptiesAShardThatHasOnlyAKeptSlot() throws Exception {
+        ShardLocation abandoned = returnToAbandonedCopy();
+        Set<Integer> abandonedTasks = store.listTasks(abandoned);
+        recoverSet(0);
+        List<List<List<WriteOperation>>> copies =
+                IntStream.range(0, 3).mapToObj(store::copySet).toList();
+        store.changeSets(Set.of(2), () -> {});
+        int targetSet = store.locateShard(1).group();
+        store.restoreSet(targetSet, copies.get(targetSet));
+
+        assertTrue(recoverSet(targetSet).keptLocations().contains(abandoned));
+
+        assertTrue(store.readHistory(store.locateShard(1)).emptiedEpoch() > 0);
+        assertEquals(abandonedTasks, store.listTasks(abandoned));
+    }
+
+    @Test
     void letsTheOperatorChooseBetweenDivergedSlotsOfIntactSets() throws Exception {
         ShardLocation abandoned = returnToAbandonedCopy();
         var served = new ShardLocation(1, 1);

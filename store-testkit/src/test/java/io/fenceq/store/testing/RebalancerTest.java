@@ -11,6 +11,7 @@ import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.ShardMove;
@@ -203,6 +204,16 @@ final class RebalancerTest implements Rebalancer.Host {
 
         assertEquals(MOVE.target(), result.layout().getLocation(1));
         assertEquals(expectedRows, describeRows(MOVE.target()));
+    }
+
+    @Test
+    void recoveryRefusesAKnownSetWhoseIndexAnotherSetHas() {
+        var knownSet = new ReplicaSetEntry(1, 77, List.of(), /* isLeaving= */ false);
+
+        IOException error = assertThrows(
+                IOException.class, () -> RecoveryLease.acquireLease(store, 9, List.of(knownSet), duration -> {}));
+
+        assertTrue(error.getMessage().contains("another replica set at index 1"), error::toString);
     }
 
     /** Runs {@link #MOVE} up to its seal in a new store, and returns the number of log entries at the target. */

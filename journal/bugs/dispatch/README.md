@@ -23,6 +23,7 @@ Matching tasks with streams and polls. The [journal](../../README.md) lists the 
 - [One store group could hold all worker slots](store-group-holds-worker-slots.md)
 - [Polls of many evicted, rate-limited queues failed](polls-of-evicted-rate-limited-queues.md)
 - [Low priorities starved at the owner of a high one](low-priority-starves-beside-high.md)
+- [A middle priority starved beside a lower one](middle-priority-starves-beside-lower.md)
 - [After a takeover of a backlog, priorities no longer applied](takeover-ends-priorities.md)
 - [A task that inherited a middle priority starved](middle-inherited-priority-starves.md)
 - [Lowering a queue's priority left its tasks without their successors'](lowered-priority-loses-inheritance.md)

@@ -24,6 +24,7 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [Splits beside a backlog exhausted the heap](splits-copy-shard-filters.md)
 - [Starved CPUs: a drained leader, low throughput, and no progress](starved-cpus.md)
 - [The first use of 1,000 shared limits stopped the cluster](shared-limits-count-every-shard.md)
+- [Rare polls got no task under a new shared limit](rare-polls-of-shared-limit.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Waiting feed readers exhausted the heap](feed-readers-exhaust-heap.md)
 - [Waiting polls could get completions refused](polls-refuse-completions.md)

@@ -277,6 +277,20 @@ class LeaseLimitScenarioTest {
         });
     }
 
+    @ParameterizedTest(name = "intervalSeconds={0}")
+    @ValueSource(ints = {7, 40})
+    void servesRarePollsWithoutAWaitUnderNewSharedLimitWhileCommitsAreSlow(int intervalSeconds) {
+        scenario.createQueueWithTasks(PAYOUTS, 1, createLimit(true, 50), 10);
+        delayCommits(150);
+        // The first poll starts the count of the limit's leases, and may be empty.
+        pollTasks(1, 0, HOUR_MILLIS);
+
+        for (int index = 0; index < 3; index++) {
+            scenario.scheduler.runFor(intervalSeconds * SECOND);
+            assertEquals(1, pollTasks(1, 0, HOUR_MILLIS).size(), "index=" + index);
+        }
+    }
+
     @Test
     void appliesAllFourLimitsOfAQueue() {
         Request.Builder limit = Request.newBuilder();

@@ -66,6 +66,24 @@ class PriorityModelTest {
         checkShare(queues.stream().filter(queue -> !isHighest(queue)).toList(), 1.0 / 8, description);
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void servesMiddlePriorityBesideLowerOne(long seed) {
+        scenario = new Scenario(seed, new SimulatedCluster.Topology(2, 6, 1, BrokerOptions.getDefaults()));
+        var random = new Random(new Random(seed).nextLong());
+        for (int priority : List.of(HIGHEST_PRIORITY, 5, 0)) {
+            // The empty queues vary the shard of the next backlog.
+            for (int index = random.nextInt(6); index > 0; index--)
+                scenario.createQueueWithTasks("empty" + priority + "-" + index, 1, QueueSettings.newBuilder(), 0);
+            createBacklog(new Queue("bank.queue" + priority, priority, 1));
+        }
+        scenario.scheduler.runFor(3 * SECOND);
+
+        runWorker(scenario.getOwner(), 4);
+
+        checkShare(queues.subList(1, 3), 1.0 / 8, "leases=" + leasedQueues);
+    }
+
     /**
      * The turns go to owners, and there to partitions. So a queue gets at least a turn of an owner that it shares with all other partitions,
      * among as many owners as there are partitions, which is least if half of them have an owner of their own.

@@ -274,7 +274,9 @@ final class Dispatcher {
         PriorityTurns priorityTurns = subscription.priorityTurns;
         int maxPriority = isSlow ? 0 : priorityTurns.findMaxPriority();
         Pull.Turn turn = maxPriority == 0 ? Pull.Turn.UNDECIDED : pull.getPull().getTurn();
-        boolean hasLowerPriorities = priorityTurns.hasLowerPriorities(selector, maxPriority);
+        // If another owner has the highest priority, all partitions of this one share the lower priorities' turns.
+        boolean hasLowerPriorities = maxPriority >= pull.getPull().getMaxPriority()
+                && priorityTurns.hasLowerPriorities(selector, maxPriority);
         boolean isPriorityTurn = hasLowerPriorities && priorityTurns.isPriorityTurn(turn);
         if (hasLowerPriorities && !isPriorityTurn) {
             Selector lowerSelector = priorityTurns.skipHighestPriority(maxPriority);

@@ -5,9 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.LeaseLimitNotice;
+import io.fenceq.core.proto.LimitReference;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +27,7 @@ public final class SharedLimitSurvey {
 
     private final ShardLeaseLimits catalog;
     private final Timers.Timer expiryTimer;
+    private final Map<String, LeaseLimitNotice> pendingNoticesByName = new LinkedHashMap<>();
     private @Nullable Round finishedRound;
     private boolean isRoundRunning;
 
@@ -35,10 +41,21 @@ public final class SharedLimitSurvey {
         return Hashing.farmHashFingerprint64().hashString(sharedName, UTF_8).asLong();
     }
 
-    /** Returns the shards that must report to the limit's ledger, or null until a round has found them. */
-    public @Nullable BitSet findShards(String sharedName, long version) {
+    /**
+     * Returns the shards that must report to the ledger of {@code limit}, or null until a round has found them. The end of the round then
+     * asks {@code holderId} for a report, because only a request applies the result to the ledger, and the result expires.
+     */
+    public @Nullable BitSet findShards(LimitReference limit, long holderId) {
+        String sharedName = limit.getSharedName();
+        long version = limit.getRate().getVersion();
         if (finishedRound != null && version < finishedRound.versionLimit)
             return finishedRound.shardsByNameHash.getOrDefault(hashName(sharedName), new BitSet());
+        pendingNoticesByName.put(
+                sharedName,
+                LeaseLimitNotice.newBuilder()
+                        .setHolderId(holderId)
+                        .setLimit(limit)
+                        .build());
         if (!isRoundRunning) new Round().start();
         return null;
     }
@@ -81,6 +98,10 @@ public final class SharedLimitSurvey {
             finishedRound = this;
             expiryTimer.cancel();
             expiryTimer.scheduleWithin(RESULT_RETENTION_NANOS);
+            List<LeaseLimitNotice> notices = List.copyOf(pendingNoticesByName.values());
+            pendingNoticesByName.clear();
+            for (LeaseLimitNotice notice : notices)
+                catalog.pools.getSource().sendNotice(LeaseLedger.getShard(notice.getHolderId()), notice);
         }
     }
 }

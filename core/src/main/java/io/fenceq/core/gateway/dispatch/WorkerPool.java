@@ -444,6 +444,7 @@ public final class WorkerPool {
                         .setSessionId(session.id)
                         .setIsPrefetch(isPrefetch)
                         .setTurn(owner.turn)
+                        .setMaxPriority(owner.turn == Pull.Turn.LOWER_PRIORITIES ? priorityOwners.getMaxPriority() : 0)
                         .setExcludesSlowGroups(!isForSlowTasks && !session.isPollWithoutWait())
                         .setDefersSlowGroups(defersSlowGroups)
                         .setAllowsPrefetch(session.allowsPrefetch()));

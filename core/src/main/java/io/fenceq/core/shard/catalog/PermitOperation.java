@@ -86,7 +86,7 @@ public final class PermitOperation extends RequestOperation {
         BitSet shardsInUse = shard.partitions
                 .leaseLimits
                 .getSurvey()
-                .findShards(limit.getSharedName(), limit.getRate().getVersion());
+                .findShards(limit, request.getRequestPermits().getHolderId());
         if (shardsInUse != null) ledger.skipUnusedShards(shardsInUse);
         return shardsInUse != null;
     }

@@ -6,8 +6,8 @@
 
 **Cause.** Only a permit request applied the result of a survey to the ledger. The poll had stopped its requests before the round ended, and the result expired after 5 s, so each poll started another round.
 
-**Fix.** The end of a round asks one holder of each waiting limit for a report, which applies the result. A longer retention would only have moved the interval at which polls fail.
+**Fix.** A second after a round, one holder of each limit that has not used the result is asked for a report, which applies it. A longer retention would only have moved the interval at which polls fail.
 
-**Cost.** One more report per limit and round. Not measured.
+**Cost.** At most one more report per limit and round. Not measured.
 
 **Test.** `LeaseLimitScenarioTest.servesRarePollsWithoutAWaitUnderNewSharedLimitWhileCommitsAreSlow`.

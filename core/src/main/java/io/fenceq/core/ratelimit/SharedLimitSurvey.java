@@ -25,7 +25,11 @@ public final class SharedLimitSurvey {
     /** Far less than the time for which an unused ledger is stored, so no ledger is counted twice at one version with one result. */
     private static final long RESULT_RETENTION_NANOS = 5 * SECOND;
 
+    /** A holder whose credits still wait repeats its request sooner, and needs no notice. */
+    private static final long NOTICE_DELAY_NANOS = SECOND;
+
     private final ShardLeaseLimits catalog;
+    private final Timers.Timer noticeTimer;
     private final Timers.Timer expiryTimer;
     private final Map<String, LeaseLimitNotice> pendingNoticesByName = new LinkedHashMap<>();
     private @Nullable Round finishedRound;
@@ -34,6 +38,7 @@ public final class SharedLimitSurvey {
     SharedLimitSurvey(ShardLeaseLimits catalog) {
         this.catalog = catalog;
         expiryTimer = catalog.pools.context.timers.create(() -> finishedRound = null);
+        noticeTimer = catalog.pools.context.timers.create(this::sendPendingNotices);
     }
 
     /** A collision only causes a needless report. */
@@ -42,14 +47,16 @@ public final class SharedLimitSurvey {
     }
 
     /**
-     * Returns the shards that must report to the ledger of {@code limit}, or null until a round has found them. The end of the round then
-     * asks {@code holderId} for a report, because only a request applies the result to the ledger, and the result expires.
+     * Returns the shards that must report to the ledger of {@code limit}, or null until a round has found them. Only a request applies
+     * the result, which expires, so {@code holderId} is asked for a report unless a request follows the round.
      */
     public @Nullable BitSet findShards(LimitReference limit, long holderId) {
         String sharedName = limit.getSharedName();
         long version = limit.getRate().getVersion();
-        if (finishedRound != null && version < finishedRound.versionLimit)
+        if (finishedRound != null && version < finishedRound.versionLimit) {
+            pendingNoticesByName.remove(sharedName);
             return finishedRound.shardsByNameHash.getOrDefault(hashName(sharedName), new BitSet());
+        }
         pendingNoticesByName.put(
                 sharedName,
                 LeaseLimitNotice.newBuilder()
@@ -58,6 +65,14 @@ public final class SharedLimitSurvey {
                         .build());
         if (!isRoundRunning) new Round().start();
         return null;
+    }
+
+    private void sendPendingNotices() {
+        List<LeaseLimitNotice> notices = List.copyOf(pendingNoticesByName.values());
+        pendingNoticesByName.clear();
+        if (!catalog.isOpen()) return;
+        for (LeaseLimitNotice notice : notices)
+            catalog.pools.getSource().sendNotice(LeaseLedger.getShard(notice.getHolderId()), notice);
     }
 
     private final class Round {
@@ -98,10 +113,7 @@ public final class SharedLimitSurvey {
             finishedRound = this;
             expiryTimer.cancel();
             expiryTimer.scheduleWithin(RESULT_RETENTION_NANOS);
-            List<LeaseLimitNotice> notices = List.copyOf(pendingNoticesByName.values());
-            pendingNoticesByName.clear();
-            for (LeaseLimitNotice notice : notices)
-                catalog.pools.getSource().sendNotice(LeaseLedger.getShard(notice.getHolderId()), notice);
+            noticeTimer.scheduleWithin(NOTICE_DELAY_NANOS);
         }
     }
 }

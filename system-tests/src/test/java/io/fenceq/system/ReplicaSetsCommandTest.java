@@ -222,7 +222,29 @@ class ReplicaSetsCommandTest {
         recoverSet(secondCopy, "--other-sets=" + firstCopy).assertSuccess("has recovered");
 
         assertRows(firstCopy + "," + secondCopy, "kept");
-        try (var writer = connectWriter(originals)) {
+        assertOwnerUnchanged(originals);
+    }
+
+    @Test
+    void recoveryOfCopiesWithAnAddedSetWritesOnlyToNamedSets() throws Exception {
+        String first = startSet(options -> options);
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+        writeRows(first, "kept");
+        String firstCopy = startCopy(first, options -> options);
+        String secondCopy = startCopy(second, options -> options);
+
+        assertFails("may belong to the original of a copy", recoverSet(firstCopy));
+        recoverSet(secondCopy, "--other-sets=" + firstCopy).assertSuccess("has recovered");
+        recoverSet(firstCopy, "--other-sets=" + secondCopy).assertSuccess("has recovered");
+
+        assertOwnerUnchanged(first + "," + second);
+        assertEquals(first, readStoredAddress(second, 0));
+        assertEquals(second, readStoredAddress(first, 1));
+    }
+
+    private static void assertOwnerUnchanged(String addresses) throws Exception {
+        try (var writer = connectWriter(addresses)) {
             for (int shard = 0; shard < SHARD_COUNT; shard++)
                 assertEquals(OWNER, writer.readLease(shard).owner());
         }

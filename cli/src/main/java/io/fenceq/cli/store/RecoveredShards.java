@@ -57,18 +57,17 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
 
     /** Returns {@code otherAddresses}, or those that a set of several initial ones has stored. The set must answer. */
     List<String> findOtherAddresses() throws IOException, InterruptedException {
-        if (set.replicaSet().count() == 1 || hasMoves()) return otherAddresses;
+        if (!otherAddresses.isEmpty()) return otherAddresses;
         try (var writer = new BlockingWriter(this::connectToSet)) {
+            StoreLayout stored = LayoutRow.findCopy(writer.getSlotStore(), 0);
+            if (stored != null) checkAddressesAreUnchanged(stored);
+            if (set.replicaSet().count() == 1 || LayoutRepair.hasMoves(writer.getSlotStore())) return otherAddresses;
             StoreLayout initial = LayoutRow.findInitialCopy(writer.getSlotStore());
             if (initial == null) {
                 throw new IOException("this replica set does not know the others, whose queues must be paused too;"
                         + " give a node of each as --other-sets, and run this command again");
             }
-            if (!hasStoredAddress(initial)) {
-                throw new IOException("this replica set has new addresses, so those that it has stored for the others"
-                        + " may belong to the original of a copy; give a node of each other set as --other-sets,"
-                        + " and run this command again");
-            }
+            checkAddressesAreUnchanged(initial);
             return initial.withoutSet(set.replicaSet().index()).sets().stream()
                     .flatMap(other -> other.nodes().stream())
                     .map(ReplicaSetEntry.Node::address)
@@ -77,10 +76,14 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
     }
 
     /** A copy cannot listen on an address of its running original. */
-    private boolean hasStoredAddress(StoreLayout stored) {
+    private void checkAddressesAreUnchanged(StoreLayout stored) throws IOException {
         ReplicaSetEntry entry = stored.findSetById(set.layout().clusterId());
-        return entry != null
-                && entry.nodes().stream().map(ReplicaSetEntry.Node::address).anyMatch(set.replicaAddresses()::contains);
+        if (entry == null || stored.sets().size() == 1) return;
+        if (entry.nodes().stream().map(ReplicaSetEntry.Node::address).noneMatch(set.replicaAddresses()::contains)) {
+            throw new IOException("this replica set has new addresses, so those that it has stored for the others"
+                    + " may belong to the original of a copy; give a node of each other set as --other-sets,"
+                    + " and run this command again");
+        }
     }
 
     /**

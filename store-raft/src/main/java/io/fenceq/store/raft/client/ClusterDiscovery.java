@@ -161,7 +161,7 @@ record ClusterDiscovery(
                 .handle((description, failure) -> new SeedResponse(address, description, failure));
     }
 
-    private static CompletableFuture<StoreLayout> mergeResponses(List<SeedResponse> responses) {
+    private CompletableFuture<StoreLayout> mergeResponses(List<SeedResponse> responses) {
         return responses.stream()
                 .map(SeedResponse::description)
                 .filter(Objects::nonNull)
@@ -172,8 +172,18 @@ record ClusterDiscovery(
                 .orElseGet(() -> combineInitialSets(responses));
     }
 
+    /** The stored addresses of a set that a recovery has been given may belong to the original of a copy. */
+    private boolean isUsable(ReplicaSetEntry.Node node, ReplicaSetEntry set, List<SeedResponse> responses) {
+        return !clientName.equals(Messages.RECOVERY_CLIENT_NAME)
+                || responses.stream()
+                        .map(SeedResponse::description)
+                        .filter(Objects::nonNull)
+                        .filter(description -> description.layout().clusterId() == set.id())
+                        .anyMatch(description -> description.listNodes().contains(node));
+    }
+
     /** A set's nodes may have been replaced since the layout was stored. A seed may also be of a set that has been removed. */
-    private static CompletableFuture<StoreLayout> addCurrentNodes(StoreLayout stored, List<SeedResponse> responses) {
+    private CompletableFuture<StoreLayout> addCurrentNodes(StoreLayout stored, List<SeedResponse> responses) {
         StoreLayout layout = stored;
         for (SeedResponse response : responses) {
             ClusterDescription description = response.description();
@@ -183,6 +193,7 @@ record ClusterDiscovery(
             if (set != null) {
                 layout = layout.withSet(
                         set.withNodes(Stream.concat(set.nodes().stream(), description.listNodes().stream())
+                                .filter(node -> isUsable(node, set, responses))
                                 .distinct()
                                 .toList()));
             } else if (copy == null || copy.clusterId() != layout.clusterId()) {

@@ -12,6 +12,7 @@ import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
@@ -154,7 +155,10 @@ final class ShardedStore implements Store {
         for (ReplicaSetEntry set : newLayout.sets()) {
             RaftStoreClient client = clientsBySetIndex[set.index()];
             if (client != null) {
-                if (!set.equals(layout.findSet(set.index()))) client.addReplicas(listEndpoints(set));
+                // A recovery keeps the nodes that it was given, because stored ones may belong to the original of a
+                // copy.
+                if (!set.equals(layout.findSet(set.index())) && !clientName.equals(Messages.RECOVERY_CLIENT_NAME))
+                    client.addReplicas(listEndpoints(set));
                 continue;
             }
             var shape = new StoreLayout(set.id(), groupsPerSet, List.of());

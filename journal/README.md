@@ -117,6 +117,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Audit](audit.md) | The manual's promises, checked by a model that wrote none of the code |
 | [Promises, checked from outside](promises.md) | Further such checks, under faults and load |
 | [The checks of release 0.5.0](release-checks.md) | Earlier bugs' scripts, upgrades and new seeds |
+| [Checks of 0.5.1](checks-of-0.5.1.md) | What testers found in the fixes, what those cost, and the runs that failed |
 | [Baseline](baseline.md) | The first measurements |
 | [Figures of 0.5.0](release-figures.md) | Every goal, met or missed, and the single runs |
 | [Figures of 0.3.0](figures-of-0.3.md) | Latency and throughput on one machine |

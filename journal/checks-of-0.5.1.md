@@ -1,0 +1,31 @@
+# Checks of 0.5.1
+
+## How the fixes were tested
+
+Three independent testers (models) first tried 0.5.0 for 40 to 50 minutes each, and found 24 bugs beyond the known ones. Each group of fixes then got a new tester for about 30 minutes.
+Those six found 34 more. About half were regressions of the fixes, and several lost data: an age that belonged to another task of a batch, a stale standby that was promoted as lossless, and a recovery of copies that changed their original.
+The fixes for those finds have had no tester of their own. [Known issues](../docs/known-issues.md) has what is open.
+
+**What the regressions had in common.** Most added an automatic action to a narrow fix: ending another relay's session, sending a batch again, publishing addresses, or following stored addresses. The original scripts passed all the while.
+
+A reviewer (a model) who wrote none of them read the changes of existing tests through 6947435a, and found none that hides a loss. It restored or narrowed five.
+`FairTurns` still ignores up to 20 leases while a partition reads its index, so it is weaker than in 0.5.0; its strict form fails 1 of 700 seeds. In `chaos`, replica set 1 no longer fails alone.
+
+## What the fixes cost together
+
+`reference` with 0.5% store timeouts and JDK 25, on an idle virtual machine with 32 AMD EPYC vCPUs, alternating. Every run completed 30,000 tasks/s, and its history of 2.7 million tasks had no violation.
+
+| Build | Dispatch p50 (ms) | p99 (ms) | Server CPU per task (µs) |
+|---|---|---|---|
+| 85d4e60a | 2.55; 2.55; 2.55 | 6.4; 6.8; 8.0 | 275; 274; 273 |
+| f58f64fc | 2.45; 2.46; 2.50 | 6.0; 6.4; 6.5 | 273; 275; 272 |
+
+That build precedes the fixes of priorities and of ages per task. No other workload was timed, and no fix by itself.
+
+## Runs that failed
+
+| Run | Result |
+|---|---|
+| CI at a load average of 95 | `chaos` had a wait of 34 s against its limit of 32 s, and `ExtremeLimitsTest` got a 503. Neither was traced. Two new dependencies between packages also broke their rules, and were removed. |
+| CI at a load average of 78 | `CatchUpTest` counted two copies instead of one, which was not traced. An expected failure of `LeaseLimitScenarioTest` had begun to pass, and is now an ordinary case. |
+| `chaos --postgres --rate 300 --seed 4` on 3 shared CPUs, at ff780fba | No violation and no refusal, but a wait of 39 s |

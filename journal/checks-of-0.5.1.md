@@ -27,6 +27,6 @@ That build precedes the fixes of priorities and of ages per task. No other workl
 | Run | Result |
 |---|---|
 | CI at a load average of 95 | `chaos` had a wait of 34 s against its limit of 32 s, and `ExtremeLimitsTest` got a 503. Neither was traced. Two new dependencies between packages also broke their rules, and were removed. |
-| CI at a load average of 78 | `CatchUpTest` counted two copies instead of one, which was not traced. An expected failure of `LeaseLimitScenarioTest` had begun to pass, and is now an ordinary case. |
+| CI at a load average of 78 | `CatchUpTest` counted two copies instead of one, which was not traced. An expected failure of `LeaseLimitScenarioTest` passed in that build and failed again in the next (138 tasks against a bound of 140), so its bug is open and any change of timing can flip it. |
 | The scripts of the bugs of 0.4.0 and 0.4.1, at 42ebdb4b | 132 of 135 passed. Two could not build an earlier release without a network. In one, on CPUs that other work saturated, 22 old enqueues timed out after an outage of the store. |
 | `chaos --postgres --rate 300 --seed 4` on 3 shared CPUs, at ff780fba | No violation and no refusal, but a wait of 39 s |

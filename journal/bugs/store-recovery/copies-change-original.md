@@ -10,6 +10,12 @@ Its clients also ignore the layout's addresses of each set that was named.
 
 **Cost.** A recovery needs `--other-sets` after a move of all their nodes, and the addresses of a moved set 0 need a command again.
 
-**Open.** As in 0.5.0, other clients of a store whose sets have changed use the layout's addresses beside those that they were given, and a recovery uses them for a set that `--other-sets` omits.
+**Brokers and other commands** used the layout's addresses beside those that they were given, as in 0.5.0. Given only a copy of set 0, they wrote the other sets' shards to the original.
+One rule in the discovery now covers all clients. A set that has none of its stored addresses has moved or is a copy, and it is a copy if its original answers there, or if the client is a recovery.
+The client then ignores every stored address, and needs a seed in each set. A recovery stores the addresses that it was given, so later clients need no more seeds than before.
+Refusing the stored addresses after every move was rejected, because a set that moves with its disks must keep working. A silent old address delays a client's start by 5 s until the new one is stored.
 
-**Tests.** `ReplicaSetsCommandTest.copyOfAnAddedSetLeavesTheLayoutOfTheOriginalUnchanged`, `recoveryOfCopiedInitialSetsWritesOnlyToNamedSets` and `recoveryOfCopiesWithAnAddedSetWritesOnlyToNamedSets`.
+**Open.** A copy that serves without `store recover` looks like a move while its original is down.
+
+**Tests.** `ReplicaSetsCommandTest.copyOfAnAddedSetLeavesTheLayoutOfTheOriginalUnchanged`, `recoveryOfCopiedInitialSetsWritesOnlyToNamedSets`, `recoveryOfCopiesWithAnAddedSetWritesOnlyToNamedSets`,
+`clientOfRecoveredCopiesWritesOnlyToThem` and `clientOfCopiesWithTheStoredAddressesOfTheirOriginalWritesOnlyToThem`.

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.cli.backup.BlockingWriter;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
@@ -190,16 +191,7 @@ class ReplicaSetsCommandTest {
         String second = startSet(options -> options);
         changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
 
-        String copy = startCopy(second, options -> options);
-        var admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
-        admin.setRecoveryLock(copy, /* isLocked= */ true, Duration.ofMinutes(1));
-        BlockingStore.retryUntil(
-                () -> assertDoesNotThrow(() -> {
-                    admin.acceptDataLoss(copy, Duration.ofMinutes(1));
-                    return admin.getStatus(copy, Duration.ofMinutes(1));
-                }),
-                status -> status.groups().stream().allMatch(group -> group.canServeReads()));
-        admin.setRecoveryLock(copy, /* isLocked= */ false, Duration.ofMinutes(1));
+        startServingCopy(second);
         // No event signals the absence of a write.
         Thread.sleep(3_000);
 
@@ -243,6 +235,44 @@ class ReplicaSetsCommandTest {
         assertEquals(second, readStoredAddress(first, 1));
     }
 
+    @Test
+    void clientOfRecoveredCopiesWritesOnlyToThem() throws Exception {
+        String first = startSet(options -> options);
+        String second = startSet(options -> options);
+        String third = startSet(options -> options);
+        changeSets(first, "--add=" + second + "," + third).assertSuccess("Finished");
+        writeRows(first, "original");
+        String firstCopy = startCopy(first, options -> options);
+        String secondCopy = startServingCopy(second);
+        String thirdCopy = startServingCopy(third);
+
+        assertFails(
+                "stored for replica set 2 may belong to the original of a copy",
+                recoverSet(firstCopy, "--other-sets=" + secondCopy));
+        recoverSet(firstCopy, "--other-sets=" + secondCopy + "," + thirdCopy).assertSuccess("has recovered");
+        writeRows(firstCopy, "copy");
+
+        assertRows(first, "original");
+        assertOwnerUnchanged(first);
+        assertRows(secondCopy, "copy");
+    }
+
+    @Test
+    void clientOfCopiesWithTheStoredAddressesOfTheirOriginalWritesOnlyToThem() throws Exception {
+        String first = startSet(options -> options);
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+        writeRows(first, "original");
+        String firstCopy = startServingCopy(first);
+        String secondCopy = startServingCopy(second);
+
+        assertFails("may belong to the original of a copy", changeSets(firstCopy, "--remove=1"));
+        writeRows(firstCopy + "," + secondCopy, "copy");
+
+        assertRows(first, "original");
+        assertRows(firstCopy + "," + secondCopy, "copy");
+    }
+
     private static void assertOwnerUnchanged(String addresses) throws Exception {
         try (var writer = connectWriter(addresses)) {
             for (int shard = 0; shard < SHARD_COUNT; shard++)
@@ -258,6 +288,22 @@ class ReplicaSetsCommandTest {
                 "cp", "-a", getPath(address).toString(), getPath(copy).toString()));
         startNode(address, configure);
         startNode(copy, configure);
+        return copy;
+    }
+
+    /** Like {@link #startCopy}, but the copy serves with an unchanged layout, as one from a block-level snapshot does. */
+    @CanIgnoreReturnValue
+    private String startServingCopy(String address) throws Exception {
+        String copy = startCopy(address, options -> options);
+        var admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
+        admin.setRecoveryLock(copy, /* isLocked= */ true, Duration.ofMinutes(1));
+        BlockingStore.retryUntil(
+                () -> assertDoesNotThrow(() -> {
+                    admin.acceptDataLoss(copy, Duration.ofMinutes(1));
+                    return admin.getStatus(copy, Duration.ofMinutes(1));
+                }),
+                status -> status.groups().stream().allMatch(group -> group.canServeReads()));
+        admin.setRecoveryLock(copy, /* isLocked= */ false, Duration.ofMinutes(1));
         return copy;
     }
 

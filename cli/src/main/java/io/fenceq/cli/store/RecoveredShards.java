@@ -175,6 +175,7 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
                         + SlotNames.formatNamesBySet(repair.keptLocations(), repair.layout()));
             }
             lease.renewLease();
+            stream.updateAddresses();
             restoreInAllSets(historyId);
             lease.renewLease();
         } catch (LayoutRepair.UndecidedShardsException e) {

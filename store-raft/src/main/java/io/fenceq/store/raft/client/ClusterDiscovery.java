@@ -3,7 +3,10 @@ package io.fenceq.store.raft.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceq.store.ReplicaSetEntry;
@@ -19,7 +22,10 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,8 +63,8 @@ record ClusterDiscovery(
             @Nullable Throwable failure) {}
 
     /** Repeats {@link #findLayout} until it succeeds, the seeds prove invalid, or the result is cancelled. */
-    CompletableFuture<StoreLayout> waitForLayout() {
-        var result = new CompletableFuture<StoreLayout>();
+    CompletableFuture<SeedLayout> waitForLayout() {
+        var result = new CompletableFuture<SeedLayout>();
         eventLoop.execute(() -> runAttempt(result, /* previousFailure= */ ""));
         return result;
     }
@@ -67,7 +73,7 @@ record ClusterDiscovery(
      * Asks every seed once, and returns the latest layout that any of them knows. It waits for each seed's
      * response or timeout, because the fastest seed may be the one of another cluster.
      */
-    CompletableFuture<StoreLayout> findLayout() {
+    CompletableFuture<SeedLayout> findLayout() {
         List<CompletableFuture<SeedResponse>> responses =
                 seedAddresses.stream().map(this::askSeed).toList();
         return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
@@ -75,8 +81,8 @@ record ClusterDiscovery(
                     List<SeedResponse> results =
                             responses.stream().map(CompletableFuture::join).toList();
                     return mergeResponses(results)
-                            .thenCompose(layout ->
-                                    requireMajorityOfSeeds(results, layout).thenApply(ignored -> layout));
+                            .thenCompose(found -> requireMajorityOfSeeds(results, found.layout())
+                                    .thenApply(ignored -> found));
                 });
     }
 
@@ -134,7 +140,7 @@ record ClusterDiscovery(
                 .exceptionally(failure -> List.of());
     }
 
-    private void runAttempt(CompletableFuture<StoreLayout> result, String previousFailure) {
+    private void runAttempt(CompletableFuture<SeedLayout> result, String previousFailure) {
         if (result.isDone()) return;
         findLayout().whenComplete((layout, failure) -> {
             Throwable cause = failure == null ? null : Throwables.getRootCause(failure);
@@ -161,7 +167,7 @@ record ClusterDiscovery(
                 .handle((description, failure) -> new SeedResponse(address, description, failure));
     }
 
-    private CompletableFuture<StoreLayout> mergeResponses(List<SeedResponse> responses) {
+    private CompletableFuture<SeedLayout> mergeResponses(List<SeedResponse> responses) {
         return responses.stream()
                 .map(SeedResponse::description)
                 .filter(Objects::nonNull)
@@ -169,40 +175,67 @@ record ClusterDiscovery(
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingLong(StoreLayout::version))
                 .map(layout -> addCurrentNodes(layout, responses))
-                .orElseGet(() -> combineInitialSets(responses));
-    }
-
-    /** The stored addresses of a set that a recovery has been given may belong to the original of a copy. */
-    private boolean isUsable(ReplicaSetEntry.Node node, ReplicaSetEntry set, List<SeedResponse> responses) {
-        return !clientName.equals(Messages.RECOVERY_CLIENT_NAME)
-                || responses.stream()
-                        .map(SeedResponse::description)
-                        .filter(Objects::nonNull)
-                        .filter(description -> description.layout().clusterId() == set.id())
-                        .anyMatch(description -> description.listNodes().contains(node));
+                .orElseGet(() -> combineInitialSets(responses).thenApply(layout -> new SeedLayout(layout, Set.of())));
     }
 
     /** A set's nodes may have been replaced since the layout was stored. A seed may also be of a set that has been removed. */
-    private CompletableFuture<StoreLayout> addCurrentNodes(StoreLayout stored, List<SeedResponse> responses) {
-        StoreLayout layout = stored;
+    private CompletableFuture<SeedLayout> addCurrentNodes(StoreLayout stored, List<SeedResponse> responses) {
+        SetMultimap<Long, ReplicaSetEntry.Node> seedNodesBySetId = LinkedHashMultimap.create();
         for (SeedResponse response : responses) {
             ClusterDescription description = response.description();
             if (description == null) continue;
-            ReplicaSetEntry set = layout.findSetById(description.layout().clusterId());
             StoreLayout copy = description.findStoredLayout();
-            if (set != null) {
-                layout = layout.withSet(
-                        set.withNodes(Stream.concat(set.nodes().stream(), description.listNodes().stream())
-                                .filter(node -> isUsable(node, set, responses))
-                                .distinct()
-                                .toList()));
-            } else if (copy == null || copy.clusterId() != layout.clusterId()) {
+            if (stored.findSetById(description.layout().clusterId()) != null) {
+                seedNodesBySetId.putAll(description.layout().clusterId(), description.listNodes());
+            } else if (copy == null || copy.clusterId() != stored.clusterId()) {
                 return CompletableFuture.failedFuture(
                         new InvalidSeedsException("the store nodes belong to different clusters: " + response.address()
-                                + " is in no replica set of the store with clusterId " + layout.clusterId()));
+                                + " is in no replica set of the store with clusterId " + stored.clusterId()));
             }
         }
-        return CompletableFuture.completedFuture(layout);
+        return detectCopy(stored, seedNodesBySetId).thenCompose(isCopy -> {
+            StoreLayout layout = stored;
+            Set<ReplicaSetEntry.Node> originalNodes = new HashSet<>();
+            for (ReplicaSetEntry set : stored.sets()) {
+                Set<ReplicaSetEntry.Node> storedNodes = new LinkedHashSet<>(set.nodes());
+                Set<ReplicaSetEntry.Node> seedNodes = seedNodesBySetId.get(set.id());
+                if (isCopy && seedNodes.isEmpty()) return CompletableFuture.failedFuture(createCopyError(set));
+                if (isCopy) originalNodes.addAll(Sets.difference(storedNodes, seedNodes));
+                layout = layout.withSet(
+                        set.withNodes(List.copyOf(isCopy ? seedNodes : Sets.union(storedNodes, seedNodes))));
+            }
+            return CompletableFuture.completedFuture(new SeedLayout(layout, originalNodes));
+        });
+    }
+
+    /**
+     * A set that has none of its stored addresses has moved or is a copy. It is a copy if its original still answers at one of them.
+     * A recovery always assumes a copy, because it stores the addresses that it uses.
+     */
+    private CompletableFuture<Boolean> detectCopy(
+            StoreLayout stored, SetMultimap<Long, ReplicaSetEntry.Node> seedNodesBySetId) {
+        CompletableFuture<Boolean> isCopy = CompletableFuture.completedFuture(false);
+        for (ReplicaSetEntry set : stored.sets()) {
+            Set<ReplicaSetEntry.Node> seedNodes = seedNodesBySetId.get(set.id());
+            if (seedNodes.isEmpty() || !Collections.disjoint(seedNodes, set.nodes())) continue;
+            if (clientName.equals(Messages.RECOVERY_CLIENT_NAME)) return CompletableFuture.completedFuture(true);
+            for (ReplicaSetEntry.Node node : set.nodes()) {
+                isCopy = isCopy.thenCombine(askSeed(node.address()), (isKnownCopy, response) -> {
+                    ClusterDescription other = response.description();
+                    return isKnownCopy
+                            || (other != null
+                                    && other.layout().clusterId() == set.id()
+                                    && Collections.disjoint(seedNodes, other.listNodes()));
+                });
+            }
+        }
+        return isCopy;
+    }
+
+    /** A retry can succeed, because the seeds of {@code set} may still be starting. */
+    private static IOException createCopyError(ReplicaSetEntry set) {
+        return new IOException("the store nodes have new addresses, so those that they have stored for replica set "
+                + set.index() + " may belong to the original of a copy; give a running node of each set");
     }
 
     private static CompletableFuture<StoreLayout> combineInitialSets(List<SeedResponse> responses) {

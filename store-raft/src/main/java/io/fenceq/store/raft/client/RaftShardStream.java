@@ -36,6 +36,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,16 +64,16 @@ public final class RaftShardStream implements ShardStream {
             throws IOException, InterruptedException {
         EventLoop eventLoop = EventLoops.createEventLoop("fenceq-stream");
         try {
-            StoreLayout layout = StoreAdmin.retryCall(
+            SeedLayout found = StoreAdmin.retryCall(
                     CONNECT_TIMEOUT, new ClusterDiscovery(eventLoop, security, seedAddresses, clientName)::findLayout);
             var stream = new RaftShardStream(
                     eventLoop,
                     CompletableFuture.supplyAsync(
-                                    () -> new ShardedStore(eventLoop, security, seedAddresses, clientName, layout),
+                                    () -> new ShardedStore(eventLoop, security, seedAddresses, clientName, found),
                                     eventLoop)
                             .join(),
                     new CutRouter(eventLoop, security, clientName));
-            if (layout.version() == 0) stream.checkBinding();
+            if (found.layout().version() == 0) stream.checkBinding();
             return stream;
         } catch (IOException | InterruptedException | RuntimeException e) {
             EventLoops.stopEventLoop(eventLoop);
@@ -101,8 +102,22 @@ public final class RaftShardStream implements ShardStream {
                         body -> true);
     }
 
+    /** Records the current addresses of all sets in the layout, if one is stored. New clients find the sets through those. */
+    public void updateAddresses() throws IOException, InterruptedException {
+        Map<Long, List<ReplicaSetEntry.Node>> nodesBySetId = new HashMap<>();
+        if (readLayout().version() == 0) return;
+        for (ReplicaSetEntry set : getLayout().sets()) nodesBySetId.put(set.id(), readNodes(set));
+        StoreLayout layout = LayoutRow.updateLayout(slotStore, current -> {
+            StoreLayout changed = current;
+            for (ReplicaSetEntry set : current.sets())
+                changed = changed.withSet(set.withNodes(nodesBySetId.getOrDefault(set.id(), set.nodes())));
+            return changed;
+        });
+        LayoutRow.writeCopies(slotStore, layout);
+    }
+
     /** Returns the nodes of {@code set} as its leader knows them. */
-    List<ReplicaSetEntry.Node> readNodes(ReplicaSetEntry set) throws IOException, InterruptedException {
+    private List<ReplicaSetEntry.Node> readNodes(ReplicaSetEntry set) throws IOException, InterruptedException {
         return getGroup(LayoutRow.getLocation(getLayout(), set.index()).group())
                 .callLeader(Messages.DESCRIBE_CLUSTER, body -> {}, ClusterDescription::decode)
                 .listNodes();

@@ -65,7 +65,9 @@ public final class RaftStoreExporter implements StoreExporter {
         this.security = security;
         try {
             layout = StoreAdmin.retryCall(
-                    CONNECT_TIMEOUT, new ClusterDiscovery(eventLoop, security, seedAddresses, CLIENT_NAME)::findLayout);
+                            CONNECT_TIMEOUT,
+                            new ClusterDiscovery(eventLoop, security, seedAddresses, CLIENT_NAME)::findLayout)
+                    .layout();
             exportedLayout = layout;
         } catch (IOException | InterruptedException e) {
             close();

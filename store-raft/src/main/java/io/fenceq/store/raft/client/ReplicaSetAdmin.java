@@ -1,6 +1,5 @@
 package io.fenceq.store.raft.client;
 
-import io.fenceq.store.LayoutRow;
 import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.move.NewReplicaSet;
@@ -12,7 +11,6 @@ import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,18 +34,9 @@ public final class ReplicaSetAdmin implements AutoCloseable {
         return stream.readLayout();
     }
 
-    /** Records the current addresses of all sets in the layout, if one is stored. New clients find the sets through those. */
+    /** See {@link RaftShardStream#updateAddresses}. */
     public void updateAddresses() throws IOException, InterruptedException {
-        Map<Long, List<ReplicaSetEntry.Node>> nodesBySetId = new HashMap<>();
-        if (readLayout().version() == 0) return;
-        for (ReplicaSetEntry set : stream.getLayout().sets()) nodesBySetId.put(set.id(), stream.readNodes(set));
-        StoreLayout layout = LayoutRow.updateLayout(stream.getSlotStore(), current -> {
-            StoreLayout changed = current;
-            for (ReplicaSetEntry set : current.sets())
-                changed = changed.withSet(set.withNodes(nodesBySetId.getOrDefault(set.id(), set.nodes())));
-            return changed;
-        });
-        LayoutRow.writeCopies(stream.getSlotStore(), layout);
+        stream.updateAddresses();
     }
 
     /** {@code addedAddresses} has a node of each set to add. See {@link Rebalancer#changeSets}. */

@@ -12,7 +12,6 @@ import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
-import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
@@ -21,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -33,6 +33,7 @@ final class ShardedStore implements Store {
     private final TransportSecurity security;
     private final List<String> seedAddresses;
     private final String clientName;
+    private final Set<ReplicaSetEntry.Node> originalNodes;
     private final int groupsPerSet;
     private final @Nullable RaftStoreClient[] clientsBySetIndex = new RaftStoreClient[ReplicaSetEntry.MAX_COUNT];
     private volatile StoreLayout layout;
@@ -43,12 +44,13 @@ final class ShardedStore implements Store {
             TransportSecurity security,
             List<String> seedAddresses,
             String clientName,
-            StoreLayout layout) {
+            SeedLayout found) {
         this.eventLoop = eventLoop;
         this.security = security;
         this.seedAddresses = seedAddresses;
         this.clientName = clientName;
-        this.layout = layout;
+        layout = found.layout();
+        originalNodes = found.originalNodes();
         groupsPerSet = layout.groupsPerSet();
         adoptLayout(layout);
     }
@@ -154,16 +156,16 @@ final class ShardedStore implements Store {
         }
         for (ReplicaSetEntry set : newLayout.sets()) {
             RaftStoreClient client = clientsBySetIndex[set.index()];
+            ReplicaSetEntry usableSet = set.withNodes(set.nodes().stream()
+                    .filter(node -> !originalNodes.contains(node))
+                    .toList());
             if (client != null) {
-                // A recovery keeps the nodes that it was given, because stored ones may belong to the original of a
-                // copy.
-                if (!set.equals(layout.findSet(set.index())) && !clientName.equals(Messages.RECOVERY_CLIENT_NAME))
-                    client.addReplicas(listEndpoints(set));
+                if (!set.equals(layout.findSet(set.index()))) client.addReplicas(listEndpoints(usableSet));
                 continue;
             }
             var shape = new StoreLayout(set.id(), groupsPerSet, List.of());
-            clientsBySetIndex[set.index()] =
-                    new RaftStoreClient(eventLoop, security, shape, listEndpoints(set), seedAddresses, clientName);
+            clientsBySetIndex[set.index()] = new RaftStoreClient(
+                    eventLoop, security, shape, listEndpoints(usableSet), seedAddresses, clientName);
         }
         layout = newLayout;
     }

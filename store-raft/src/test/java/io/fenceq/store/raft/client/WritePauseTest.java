@@ -36,7 +36,8 @@ class WritePauseTest {
             cluster.startAndInitialize();
             var discovery =
                     new ClusterDiscovery(eventLoop, TransportSecurity.PLAINTEXT, cluster.getAddresses(), "test");
-            StoreLayout layout = StoreAdmin.retryCall(TIMEOUT, discovery::findLayout);
+            StoreLayout layout =
+                    StoreAdmin.retryCall(TIMEOUT, discovery::findLayout).layout();
             var tryCount = new AtomicInteger();
             for (int round = 0; round < 5; round++) {
                 LeaseRecord lease = StoreAdmin.retryCall(TIMEOUT, () -> {

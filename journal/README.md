@@ -102,6 +102,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [The client port on Netty](client-port.md) | The cost of an HTTP call, and of the gateway threads |
 | [The cost of HTTP, unary gRPC and SQS](unary-interfaces.md) | Threads for HTTP/1 connections, and full polls |
 | [The cost of the Java SDK and the load generator](client-cost.md) | Busy-waiting event loops, and a packet per task |
+| [The Java SDK's HTTP/2 client](client-http2.md) | Why it uses Netty's frame codec without gRPC's channel |
 | [Clients at their owners](client-routing.md) | Avoiding the hop from gateway to owner |
 | [The TypeScript SDK](typescript-sdk.md) | Keeping two SDKs alike |
 | [The Python and Go SDKs](python-and-go-sdks.md) | HTTP instead of a stream |

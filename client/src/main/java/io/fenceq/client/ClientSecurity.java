@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import io.fenceq.client.connection.ChannelSecurity;
-import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -108,18 +106,7 @@ public final class ClientSecurity {
     }
 
     ChannelSecurity toChannelSecurity() {
-        return new ChannelSecurity(this::configureChannel, this::createMetadata);
-    }
-
-    private NettyChannelBuilder configureChannel(NettyChannelBuilder builder) {
-        return tls == null ? builder.usePlaintext() : builder.sslContext(tls.grpcContext());
-    }
-
-    private Metadata createMetadata() {
-        Metadata metadata = new Metadata();
-        getHttpHeaders()
-                .forEach((name, value) -> metadata.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), value));
-        return metadata;
+        return new ChannelSecurity(tls == null ? null : tls.grpcContext(), this::getHttpHeaders);
     }
 
     private static String readToken(Path file) throws IOException {

@@ -1,6 +1,5 @@
 package io.fenceq.client;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.reflect.Reflection;
@@ -29,7 +28,7 @@ class FrameLogTest {
         }
 
         assertTrue(writingLoggers.stream().anyMatch(name -> name.endsWith("NettyServerHandler")));
-        assertFalse(writingLoggers.stream().anyMatch(name -> name.endsWith("NettyClientHandler")));
+        assertTrue(writingLoggers.stream().allMatch(name -> name.endsWith("NettyServerHandler")));
     }
 
     private static void enqueueTask(LoopbackBroker broker) {

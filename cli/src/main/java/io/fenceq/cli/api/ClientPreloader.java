@@ -3,7 +3,7 @@ package io.fenceq.cli.api;
 import com.google.common.base.Suppliers;
 import io.fenceq.client.ClientResources;
 import io.fenceq.protocol.v1.Request;
-import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.buffer.PooledByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -31,7 +31,7 @@ public final class ClientPreloader {
 
     private static ClientResources createResources() {
         OpenSsl.isAvailable();
-        ByteBufAllocator.DEFAULT.buffer().release();
+        PooledByteBufAllocator.DEFAULT.buffer().release();
         return ClientResources.create(1);
     }
 }

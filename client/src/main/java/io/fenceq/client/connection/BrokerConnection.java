@@ -83,6 +83,7 @@ public final class BrokerConnection {
     private final PreferredBroker preferredBroker;
     private final RequestBatcher batcher;
     private final Runnable flushAction = this::flush;
+    private final Runnable tickAction = this::runTick;
     private final BrokerStream.Listener streamListener = new StreamListener();
 
     /** The four streams below, and earlier ones that received go_away and still owe responses. */
@@ -313,13 +314,13 @@ public final class BrokerConnection {
     }
 
     private void startTicking() {
-        if (!isTicking) environment.schedule(TICK_MILLIS, this::runTick);
+        if (!isTicking) environment.scheduleTick(tickAction);
         isTicking = true;
     }
 
     private void runTick() {
         if (isClosed) return;
-        environment.schedule(TICK_MILLIS, this::runTick);
+        environment.scheduleTick(tickAction);
         if (isReady && nextStream == null) addresses.recordStableStream();
         long nowMillis = environment.getTimeMillis();
         for (BrokerStream stream : List.copyOf(streams)) checkStream(stream, nowMillis);

@@ -1,10 +1,9 @@
 package io.fenceq.client.connection;
 
-import io.grpc.Metadata;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import java.util.Map;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Sets TLS on each channel, and supplies the token for each stream. */
-public record ChannelSecurity(
-        UnaryOperator<NettyChannelBuilder> channelConfigurer, Supplier<Metadata> metadataSupplier) {}
+/** The TLS context of each connection, or null for plaintext, and the headers that authenticate each stream. */
+public record ChannelSecurity(@Nullable SslContext tlsContext, Supplier<Map<String, String>> headerSupplier) {}

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Everything that {@code Producer} and {@code WorkerSession} need from outside: one thread, its clock, randomness and
- * connections. {@code FenceqClient} supplies an event loop and gRPC; a simulator supplies its own.
+ * connections. {@code FenceqClient} supplies an event loop and sockets; a simulator supplies its own.
  */
 public interface ClientEnvironment {
     /** Returns a monotonic time. */
@@ -24,6 +24,11 @@ public interface ClientEnvironment {
     void execute(Runnable action);
 
     void schedule(long delayMillis, Runnable action);
+
+    /** Runs {@code action} at the next tick, which is at most {@link BrokerConnection#TICK_MILLIS} away. */
+    default void scheduleTick(Runnable action) {
+        schedule(BrokerConnection.TICK_MILLIS, action);
+    }
 
     /** Returns whether the streams of several workers share each connection. */
     default boolean sharesConnections() {

@@ -26,6 +26,12 @@ public abstract class Exchange {
     /** See {@link ResponseTimer}. */
     long waitedMillis;
 
+    /** How long the broker may hold the request by design. Each tick reads it, so it is a copy from {@link #request}. */
+    long requestedWaitMillis;
+
+    /** See {@link ResponseTimer}. Also derived from {@link #request}. */
+    long unansweredTimeoutMillis;
+
     protected Exchange(Request.Builder request, long deadlineMillis) {
         this.request = request;
         this.deadlineMillis = deadlineMillis;

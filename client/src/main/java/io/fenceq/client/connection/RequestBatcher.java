@@ -77,7 +77,7 @@ final class RequestBatcher {
                 exchange.onResponse(Problems.createResponse(ErrorCode.PAYLOAD_TOO_LARGE, detail), false);
                 continue;
             }
-            exchange.waitedMillis = 0;
+            ResponseTimer.startTiming(exchange, request);
             exchange.onSent(request);
             exchange.sentMillis = nowMillis;
             stream.addExchange(request.getId(), exchange);

@@ -1,6 +1,7 @@
 package io.fenceq.client.connection;
 
 import io.fenceq.protocol.Waits;
+import io.fenceq.protocol.v1.Request;
 import java.util.Map;
 
 /**
@@ -20,6 +21,13 @@ final class ResponseTimer {
     private long highestAnsweredId;
 
     private long highestAnsweredIdAtLastTick;
+
+    static void startTiming(Exchange exchange, Request sentRequest) {
+        exchange.waitedMillis = 0;
+        exchange.requestedWaitMillis =
+                Math.max(0, sentRequest.getLeaseTasks().getWaitMillis() + Waits.getWaitMillis(sentRequest));
+        exchange.unansweredTimeoutMillis = getUnansweredTimeoutMillis(sentRequest);
+    }
 
     void recordResponse(long requestId) {
         highestAnsweredId = Math.max(highestAnsweredId, requestId);
@@ -41,22 +49,18 @@ final class ResponseTimer {
             if (hasProgress && entry.getKey() > highestAnsweredIdAtLastTick) exchange.waitedMillis = 0;
             else exchange.waitedMillis += waitedMillis;
             maxFrameBytes = Math.max(maxFrameBytes, exchange.frameBytes);
-            long lateMillis = exchange.waitedMillis
-                    - maxFrameBytes / MIN_BYTES_PER_MILLI
-                    - Math.max(
-                            0,
-                            exchange.request.getLeaseTasks().getWaitMillis() + Waits.getWaitMillis(exchange.request));
+            long lateMillis =
+                    exchange.waitedMillis - maxFrameBytes / MIN_BYTES_PER_MILLI - exchange.requestedWaitMillis;
             if (lateMillis >= RESPONSE_TIMEOUT_MILLIS) exchange.deadlineMillis = nowMillis;
-            isLosingRequests |=
-                    entry.getKey() > highestAnsweredId && lateMillis >= getUnansweredTimeoutMillis(exchange);
+            isLosingRequests |= entry.getKey() > highestAnsweredId && lateMillis >= exchange.unansweredTimeoutMillis;
         }
         highestAnsweredIdAtLastTick = highestAnsweredId;
         return isLosingRequests;
     }
 
     /** Other operations than those on one task can take several steps of 5 s at the broker. */
-    private static long getUnansweredTimeoutMillis(Exchange exchange) {
-        return switch (exchange.request.getOperationCase()) {
+    private static long getUnansweredTimeoutMillis(Request request) {
+        return switch (request.getOperationCase()) {
             case ENQUEUE_TASK, ENQUEUE_TASKS, GET_TASK, EXTEND_LEASE, COMPLETE_TASK, FAIL_TASK, RELEASE_TASK ->
                 UNANSWERED_TIMEOUT_MILLIS;
             default -> RESPONSE_TIMEOUT_MILLIS;

@@ -73,6 +73,10 @@ public final class LoadRun implements AutoCloseable {
     private final CpuMeter steal = CpuMeter.createForSteal();
     private final HistoryChecker checker;
     private final ClientResources resources;
+
+    /** An event loop with a producer beside its share of the workers would saturate before the others. */
+    private final ClientResources producerResources;
+
     private final List<FenceqClient> clients;
     private final List<FenceqClient> directClients;
     private final BrokerMetrics brokerMetrics;
@@ -103,6 +107,7 @@ public final class LoadRun implements AutoCloseable {
         int processorCount = Runtime.getRuntime().availableProcessors();
         resources =
                 ClientResources.create(Math.max(1, Math.min(processorCount * 3 / 4, computeEventLoopDemand(workload))));
+        producerResources = ClientResources.create(Math.min(processorCount, workload.producerCount() + 1));
         clients = connectClients(options.addresses());
         directClients = options.directAddresses().equals(options.addresses())
                 ? clients
@@ -116,7 +121,7 @@ public final class LoadRun implements AutoCloseable {
         producers = new ProducerPool(
                 context,
                 new ArrivalSchedule(workload, options.seed() + options.generatorIndex()),
-                index -> createClientOptions(options.addresses(), index),
+                index -> createClientOptions(options.addresses(), index).withResources(producerResources),
                 workload.usesSqs() ? new SqsProducers(context, options.addresses()) : null,
                 unaryClients);
         operator = new Operator(context, clients.get(0));
@@ -350,6 +355,7 @@ public final class LoadRun implements AutoCloseable {
         feeds.close();
         Stream.concat(clients.stream(), directClients.stream()).distinct().forEach(FenceqClient::close);
         resources.close();
+        producerResources.close();
         if (unaryClients != null) unaryClients.close();
         timer.stop();
     }

@@ -1,5 +1,6 @@
 package io.fenceq.verification.load;
 
+import com.google.common.collect.Iterators;
 import io.fenceq.client.AttemptId;
 import io.fenceq.client.WorkerListener;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -10,6 +11,7 @@ import io.fenceq.verification.history.AttemptHistory;
 import io.fenceq.verification.history.HandOut;
 import io.fenceq.verification.history.ViolationType;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -19,17 +21,15 @@ final class WorkerRecorder implements WorkerListener {
     /** Attempts that the SDK drops without a request never end here; beyond this many, the oldest is forgotten. */
     private static final int MAX_ATTEMPT_COUNT = 100_000;
 
-    private final Map<AttemptId, AttemptHistory> attemptsById = new LinkedHashMap<>();
+    private final Map<AttemptId, HeldAttempt> attemptsById = new LinkedHashMap<>();
 
     /** Attempts that were released on a notice alone. The checker never sees their leases, which may have ended. */
     private final Set<AttemptId> releasedUnseenIds = new HashSet<>();
 
-    /** Pushed attempts that still need a slot: no outcome was sent, and they are not known to be stale. */
-    private final Set<AttemptId> slotHolderIds = new HashSet<>();
-
     private final RunContext context;
     private final ReceiptRecorder receipts;
     private final int workerIndex;
+    private int usedSlotCount;
 
     WorkerRecorder(RunContext context, int workerIndex) {
         this.context = context;
@@ -54,9 +54,10 @@ final class WorkerRecorder implements WorkerListener {
         if (attempt == null) {
             return;
         }
-        boolean isNew = attemptsById.put(id, attempt) == null;
+        HeldAttempt previous = attemptsById.get(id);
+        attemptsById.put(id, new HeldAttempt(attempt, previous == null ? isPushed : previous.needsSlot));
         int slotCount = context.workload().workers().slotCount();
-        if (isPushed && isNew && slotHolderIds.add(id) && slotHolderIds.size() > slotCount) {
+        if (isPushed && previous == null && ++usedSlotCount > slotCount) {
             context.checker()
                     .getViolations()
                     .addViolation(
@@ -65,18 +66,17 @@ final class WorkerRecorder implements WorkerListener {
                             id);
         }
         if (attemptsById.size() > MAX_ATTEMPT_COUNT) {
-            attemptsById.remove(attemptsById.keySet().iterator().next());
+            Iterator<HeldAttempt> oldestFirst = attemptsById.values().iterator();
+            if (Iterators.tryFind(oldestFirst, held -> !held.needsSlot).isPresent()) oldestFirst.remove();
         }
     }
 
     @Override
     public void onTrySent(AttemptId id, Request request) {
-        if (!request.hasExtendLease()) {
-            slotHolderIds.remove(id);
-        }
-        AttemptHistory attempt = attemptsById.get(id);
+        HeldAttempt attempt = attemptsById.get(id);
         if (attempt != null) {
-            receipts.recordRequest(attempt, request);
+            if (!request.hasExtendLease()) releaseSlot(attempt);
+            receipts.recordRequest(attempt.history, request);
         } else if (request.hasReleaseTask()) {
             releasedUnseenIds.add(id); // Only a stopping worker does this, so the set stays small.
         }
@@ -84,15 +84,29 @@ final class WorkerRecorder implements WorkerListener {
 
     @Override
     public void onTryEnded(AttemptId id, Request request, Response response, long sentNanos) {
-        if (response.getProblem().getCode() == ErrorCode.STALE_ATTEMPT) {
-            slotHolderIds.remove(id);
-        }
         if (response.getExtendLease().hasTask()) {
             recordHandOut(response.getExtendLease().getTask(), false, sentNanos);
         }
-        AttemptHistory attempt = attemptsById.get(id);
-        if (attempt != null && receipts.recordResponse(attempt, request, response, sentNanos)) {
-            attemptsById.remove(id);
+        HeldAttempt attempt = attemptsById.get(id);
+        if (attempt == null) return;
+        if (response.getProblem().getCode() == ErrorCode.STALE_ATTEMPT) releaseSlot(attempt);
+        if (receipts.recordResponse(attempt.history, request, response, sentNanos)) attemptsById.remove(id);
+    }
+
+    private void releaseSlot(HeldAttempt attempt) {
+        if (attempt.needsSlot) usedSlotCount--;
+        attempt.needsSlot = false;
+    }
+
+    private static final class HeldAttempt {
+        final AttemptHistory history;
+
+        /** It was pushed, no outcome was sent, and it is not known to be stale. */
+        boolean needsSlot;
+
+        HeldAttempt(AttemptHistory history, boolean needsSlot) {
+            this.history = history;
+            this.needsSlot = needsSlot;
         }
     }
 }

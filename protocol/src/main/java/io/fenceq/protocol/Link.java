@@ -43,6 +43,11 @@ public interface Link<F> {
      */
     default void limitInputWindow(int maxBytes) {}
 
+    /** Returns a positive ID if other links may share this link's connection, and with it their packets. Otherwise 0. */
+    default long getConnectionId() {
+        return 0;
+    }
+
     /** Closes the connection after the queued frames. This side's listener gets no further call. */
     void close();
 }

@@ -73,7 +73,9 @@ public final class EventLoops {
 
     /** Runs {@code task} after the I/O events and ordinary tasks of the current iteration of {@code eventLoop}. */
     public static void runAfterIteration(EventLoop eventLoop, Runnable task) {
-        if (!eventLoop.isShutdown()) ((SingleThreadEventLoop) eventLoop).executeAfterEventLoopIteration(task);
+        if (eventLoop.isShutdown()) return;
+        if (eventLoop instanceof SingleThreadEventLoop loop) loop.executeAfterEventLoopIteration(task);
+        else eventLoop.execute(task);
     }
 
     static Class<? extends Channel> getSocketChannelClass() {

@@ -121,8 +121,7 @@ public final class ClientPort {
             return;
         }
         connections.add(channel);
-        if (tls != null)
-            channel.pipeline().addLast(tls.getContext().newHandler(channel.alloc()), new EmptyFlushFilter());
+        if (tls != null) channel.pipeline().addLast(tls.getContext().newHandler(channel.alloc()));
         var connection = new ClientConnection(channel, tls != null, inputBudget, connectionBudgets);
         var schedule =
                 schedulesByEventLoop.computeIfAbsent(channel.eventLoop(), eventLoop -> new ReadThrottle.Schedule());

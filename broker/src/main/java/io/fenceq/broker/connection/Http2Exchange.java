@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import io.fenceq.broker.http.Exchange;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -12,6 +11,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
@@ -33,9 +33,12 @@ public final class Http2Exchange extends Exchange {
         void onData(ByteBuf data, boolean isLast);
     }
 
+    private static final Http2Flags NO_FLAGS = new Http2Flags();
+
     private final Http2Handler handler;
     private final ChannelHandlerContext context;
     private final Http2RemoteFlowController outputWindows;
+    private final Http2Connection streams;
     private final Http2Stream connectionStream;
     private final Http2Stream stream;
     private final Http2Headers requestHeaders;
@@ -52,7 +55,8 @@ public final class Http2Exchange extends Exchange {
         this.stream = stream;
         requestHeaders = headers;
         outputWindows = handler.encoder().flowController();
-        connectionStream = handler.connection().connectionStream();
+        streams = handler.connection();
+        connectionStream = streams.connectionStream();
     }
 
     @Override
@@ -103,18 +107,19 @@ public final class Http2Exchange extends Exchange {
 
     /**
      * Writes the {@code byteCount} bytes that {@code encoder} appends to its argument. If they fit one frame and both
-     * windows, they skip the flow controller's queue, and share a buffer with the frame header.
+     * windows, they skip the flow controller's queue, and share a buffer with the connection's other such frames.
      */
     public ChannelFuture writeData(int byteCount, Consumer<ByteBuf> encoder) {
         if (isAnswered()) return context.newSucceededFuture();
-        ByteBuf data = context.alloc().directBuffer(Http2CodecUtil.FRAME_HEADER_LENGTH + byteCount);
         if (!tryConsumeWindows(byteCount)) {
+            ByteBuf data = context.alloc().directBuffer(byteCount);
             encoder.accept(data);
             return handler.encoder().writeData(context, stream.id(), data, 0, false, context.newPromise());
         }
-        Http2CodecUtil.writeFrameHeader(data, byteCount, Http2FrameTypes.DATA, new Http2Flags(), stream.id());
-        encoder.accept(data);
-        return context.write(data).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        return handler.batcher.writeFrame(Http2CodecUtil.FRAME_HEADER_LENGTH + byteCount, sharesConnection(), data -> {
+            Http2CodecUtil.writeFrameHeader(data, byteCount, Http2FrameTypes.DATA, NO_FLAGS, stream.id());
+            encoder.accept(data);
+        });
     }
 
     @Override
@@ -122,13 +127,12 @@ public final class Http2Exchange extends Exchange {
         handler.flush(context);
     }
 
-    /** See {@link Http2Handler#flushLazily}. */
-    public void flushLazily() {
-        handler.flushLazily(context);
+    public long getConnectionId() {
+        return handler.connectionId;
     }
 
     public boolean sharesConnection() {
-        return handler.connection().numActiveStreams() > 1;
+        return streams.numActiveStreams() > 1;
     }
 
     /** Finishes the response. Does nothing if the exchange is answered or has ended. */

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.fenceq.broker.config.ClientLimits;
 import io.fenceq.broker.http.ClientConnection;
 import io.fenceq.broker.http.Exchange;
+import io.fenceq.transport.EventLoops;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,7 +26,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Serves each stream of an HTTP/2 connection as an {@link Http2Exchange}. */
@@ -34,15 +35,15 @@ final class Http2Handler extends Http2ConnectionHandler {
     /** The flow-control window for the input of each stream, and of the connection. */
     private static final int WINDOW_BYTES = 1 << 20;
 
-    /** With the gateway's own delays, a stream still gets its frame every 500 ms. */
-    private static final long LAZY_FLUSH_MILLIS = 50;
+    private static final AtomicLong LAST_CONNECTION_ID = new AtomicLong();
 
+    final long connectionId = LAST_CONNECTION_ID.incrementAndGet();
+    final FrameBatcher batcher = new FrameBatcher();
     final ClientConnection clientConnection;
 
     private final Consumer<Exchange> service;
     private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
     private boolean isFlushScheduled;
-    private boolean isLazyFlushScheduled;
 
     private Http2Handler(
             Builder builder, Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
@@ -60,6 +61,7 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) throws Exception {
+        context.pipeline().addBefore(context.name(), null, batcher);
         super.handlerAdded(context);
         // Netty would keep the streams until a queued task runs, while their budget is already given to other calls.
         context.channel().closeFuture().addListener(closed -> connection().close(context.voidPromise()));
@@ -82,28 +84,14 @@ final class Http2Handler extends Http2ConnectionHandler {
         super.userEventTriggered(context, event);
     }
 
-    /** Flushes after the tasks that are now queued on the event loop, so that their responses share a system call. */
+    /** Flushes at the end of the event loop's iteration, so that its responses share a system call. */
     void scheduleFlush(ChannelHandlerContext context) {
         if (isFlushScheduled) return;
         isFlushScheduled = true;
-        context.executor().execute(() -> {
+        EventLoops.runAfterIteration(context.channel().eventLoop(), () -> {
             isFlushScheduled = false;
             flush(context);
         });
-    }
-
-    /** Flushes soon, so that the output can share a packet with that of the connection's other streams. */
-    void flushLazily(ChannelHandlerContext context) {
-        if (isLazyFlushScheduled) return;
-        isLazyFlushScheduled = true;
-        context.executor()
-                .schedule(
-                        () -> {
-                            isLazyFlushScheduled = false;
-                            flush(context);
-                        },
-                        LAZY_FLUSH_MILLIS,
-                        TimeUnit.MILLISECONDS);
     }
 
     /** With the highest stream ID, the calls that the client starts before it reads the frame are still served. */

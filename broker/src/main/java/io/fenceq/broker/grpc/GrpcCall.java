@@ -9,10 +9,12 @@ import io.fenceq.broker.connection.Http2Exchange;
 import io.fenceq.broker.problem.ApiException;
 import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.protocol.v1.Problem;
+import io.fenceq.transport.EventLoops;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class GrpcCall {
     /** An estimate for the buffer, promise and queue entry of a message, which far exceed the size of a heartbeat. */
     private static final int UNSENT_MESSAGE_BYTES = 768;
 
+    private static final int MAX_UNFLUSHED_BYTES = 16 << 10;
+
     interface Listener {
         /** Input arrived or ended, or delayed output was written. */
         void onProgress();
@@ -41,6 +45,7 @@ final class GrpcCall {
     }
 
     private final Http2Exchange exchange;
+    private final EventLoop eventLoop;
     private final GrpcMessageBuffer input;
     private final MemoryBudget outputBudget;
     private @Nullable Listener listener;
@@ -57,10 +62,15 @@ final class GrpcCall {
     private long lastWriteNanos;
     private long chargedBytes;
     private @Nullable Future<?> stallTimer;
-    private @Nullable ChannelFuture lazyWrite;
+
+    /** The write of the only message that may be unsent without being counted. */
+    private @Nullable ChannelFuture unflushedWrite;
+
+    private int unflushedBytes;
 
     GrpcCall(Http2Exchange exchange, MemoryBudget inputBudget, MemoryBudget outputBudget) {
         this.exchange = exchange;
+        eventLoop = exchange.getEventLoop();
         this.outputBudget = outputBudget;
         input = new GrpcMessageBuffer(inputBudget);
     }
@@ -125,36 +135,22 @@ final class GrpcCall {
         sendMessage(message, Unpooled.EMPTY_BUFFER);
     }
 
-    /** {@code fields} has further encoded fields of {@code message}. They are copied. */
+    /**
+     * {@code fields} has further encoded fields of {@code message}. They are copied. On a shared connection, a small message
+     * leaves at the end of the event loop's iteration, in one packet with those of the other streams.
+     */
     void sendMessage(MessageLite message, ByteBuf fields) {
+        flushMessage();
         if (exchange.isEnded()) return;
-        ChannelFuture written = GrpcResponses.writeMessage(exchange, message, fields);
-        exchange.flush();
-        if (written.isDone()) return;
-        if (unsentBytes == 0) {
-            unsentSinceNanos = exchange.connection.getNanos();
-            lastWriteNanos = unsentSinceNanos;
-        }
-        int byteCount = ClientLimits.GRPC_PREFIX_BYTES + fields.readableBytes() + message.getSerializedSize();
-        unsentBytes += byteCount;
-        unsentMessageCount++;
-        outputBudget.addBytes(byteCount);
-        written.addListener(result -> handleWritten(byteCount));
-        scheduleStallCheck();
-        chargeBuffers();
+        unflushedWrite = GrpcResponses.writeMessage(exchange, message, fields);
+        unflushedBytes = ClientLimits.GRPC_PREFIX_BYTES + fields.readableBytes() + message.getSerializedSize();
+        if (unflushedBytes <= MAX_UNFLUSHED_BYTES && exchange.sharesConnection())
+            EventLoops.runAfterIteration(eventLoop, this::flushMessage);
+        else flushMessage();
     }
 
-    /**
-     * Sends an empty {@code message}. The heartbeats of many streams would otherwise be most of a broker's packets. At most one
-     * is unsent without being counted.
-     */
-    void sendHeartbeat(MessageLite message) {
-        if (exchange.isEnded() || !exchange.sharesConnection() || (lazyWrite != null && !lazyWrite.isDone())) {
-            sendMessage(message);
-            return;
-        }
-        lazyWrite = GrpcResponses.writeMessage(exchange, message, Unpooled.EMPTY_BUFFER);
-        exchange.flushLazily();
+    long getConnectionId() {
+        return exchange.getConnectionId();
     }
 
     /** Finishes the response. */
@@ -169,11 +165,30 @@ final class GrpcCall {
         GrpcResponses.sendProblem(exchange, problem);
     }
 
+    /** Flushes the last message, and counts it if the socket does not take it at once. */
+    private void flushMessage() {
+        ChannelFuture written = unflushedWrite;
+        if (written == null) return;
+        int byteCount = unflushedBytes;
+        unflushedWrite = null;
+        if (!written.isDone()) exchange.flush();
+        if (written.isDone()) return;
+        if (unsentBytes == 0) {
+            unsentSinceNanos = exchange.connection.getNanos();
+            lastWriteNanos = unsentSinceNanos;
+        }
+        unsentBytes += byteCount;
+        unsentMessageCount++;
+        outputBudget.addBytes(byteCount);
+        written.addListener(result -> handleWritten(byteCount));
+        scheduleStallCheck();
+        chargeBuffers();
+    }
+
     private void prepareTrailers() {
         discardInput();
         if (exchange.isEnded()) return;
-        Future<?> timer =
-                exchange.getEventLoop().schedule(exchange::abortStalledCall, STALL_TIMEOUT.toNanos(), NANOSECONDS);
+        Future<?> timer = eventLoop.schedule(exchange::abortStalledCall, STALL_TIMEOUT.toNanos(), NANOSECONDS);
         exchange.addEndListener(() -> timer.cancel(false));
     }
 
@@ -193,7 +208,7 @@ final class GrpcCall {
 
     private void scheduleStallCheck() {
         if (stallTimer != null || exchange.isEnded()) return;
-        stallTimer = exchange.getEventLoop().schedule(this::checkStall, STALL_CHECK_INTERVAL.toNanos(), NANOSECONDS);
+        stallTimer = eventLoop.schedule(this::checkStall, STALL_CHECK_INTERVAL.toNanos(), NANOSECONDS);
     }
 
     private void checkStall() {
@@ -215,7 +230,7 @@ final class GrpcCall {
         outputBudget.addBytes(-byteCount);
         lastWriteNanos = exchange.connection.getNanos();
         // Netty is in the middle of a flush here.
-        if (!isInputDiscarded) exchange.getEventLoop().execute(this::notifyProgress);
+        if (!isInputDiscarded) eventLoop.execute(this::notifyProgress);
     }
 
     private void notifyProgress() {

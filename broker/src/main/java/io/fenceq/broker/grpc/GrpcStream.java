@@ -138,8 +138,7 @@ final class GrpcStream implements GrpcCall.Listener {
         }
         if (frame.hasProblem()) finalProblem = frame.getProblem();
         unansweredCount -= responseCount;
-        if (frame.getSerializedSize() == 0 && !fields.isReadable()) call.sendHeartbeat(frame);
-        else call.sendMessage(frame, fields);
+        call.sendMessage(frame, fields);
         if (isInputEnded && unansweredCount == 0) endOutput();
     }
 
@@ -208,6 +207,11 @@ final class GrpcStream implements GrpcCall.Listener {
         @Override
         public boolean isWritable() {
             return call.getUnsentBytes() <= MAX_WRITABLE_BYTES;
+        }
+
+        @Override
+        public long getConnectionId() {
+            return call.getConnectionId();
         }
 
         @Override

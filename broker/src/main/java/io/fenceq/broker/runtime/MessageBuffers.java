@@ -21,6 +21,7 @@ public final class MessageBuffers {
     /** Returns {@code output}. */
     public static ByteBuf writeMessage(MessageLite message, ByteBuf output) {
         int length = message.getSerializedSize();
+        if (length == 0) return output;
         byte[] array = getArray(length);
         try {
             message.writeTo(CodedOutputStream.newInstance(array));

@@ -52,27 +52,25 @@ class Http2HandlerTest {
     }
 
     @Test
-    void sendsLazyOutputWithTheNextFlushOfAnyStreamOrAfter50Millis() throws Exception {
-        Http2Exchange idleExchange = openStream(1);
-        assertFalse(idleExchange.sharesConnection());
-        Http2Exchange busyExchange = openStream(3);
-        assertTrue(idleExchange.sharesConnection());
-        connection.channel.freezeTime();
+    void writesSmallFramesOfAllStreamsInOneBufferAndBeforeLaterTrailers() throws Exception {
+        Http2Exchange first = openStream(1);
+        assertFalse(first.sharesConnection());
+        Http2Exchange second = openStream(3);
+        assertTrue(first.sharesConnection());
+        assertEquals(first.getConnectionId(), second.getConnectionId());
+        connection.readOutput();
 
-        idleExchange.writeData(1, data -> data.writeByte(0));
-        idleExchange.flushLazily();
-        busyExchange.writeData(1, data -> data.writeByte(0));
-        busyExchange.flush();
-        assertEquals(2, readFrames(Http2FrameTypes.DATA).size());
+        for (var exchange : List.of(first, second, first)) exchange.writeData(1, data -> data.writeByte(0));
+        second.flush();
+        assertEquals(1, connection.channel.outboundMessages().size());
+        assertEquals(3, readFrames(Http2FrameTypes.DATA).size());
 
-        idleExchange.writeData(1, data -> data.writeByte(0));
-        idleExchange.flushLazily();
-        connection.channel.advanceTimeBy(49, TimeUnit.MILLISECONDS);
-        connection.channel.runPendingTasks();
-        assertEquals(List.of(), readFrames(Http2FrameTypes.DATA));
-        connection.channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
-        connection.channel.runPendingTasks();
-        assertEquals(1, readFrames(Http2FrameTypes.DATA).size());
+        first.writeData(1, data -> data.writeByte(0));
+        first.sendTrailers(new DefaultHttp2Headers().add("grpc-status", "0"));
+        ByteBuf output = connection.readOutput();
+        int typeOffset = 3;
+        assertEquals(Http2FrameTypes.DATA, output.getByte(typeOffset));
+        assertEquals(Http2FrameTypes.HEADERS, output.getByte(Http2CodecUtil.FRAME_HEADER_LENGTH + 1 + typeOffset));
     }
 
     /** Small writes skip the flow controller's queue and others do not, so this mixes both on two streams. */

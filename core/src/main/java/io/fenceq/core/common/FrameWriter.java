@@ -16,6 +16,8 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     /** The size that {@link #append} should assume for a message without user data. */
     public static final int SMALL_MESSAGE_BYTES = 128;
 
+    private static final FieldWriter[] NO_WRITERS = {};
+
     /** The writers that have unsent messages. */
     public static final class Outbox {
         private final ArrayDeque<FrameWriter<?, ?>> writers = new ArrayDeque<>();
@@ -43,6 +45,7 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     private final Outbox outbox;
     private final Link<F> link;
     private final B frame;
+    private final F emptyFrame;
     private final List<BiConsumer<B, ByteString>> encodedFields;
     private final @Nullable FieldWriter[] encodedWriters;
     private @Nullable FieldWriter fields;
@@ -52,6 +55,9 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     private int recentFrameBytes;
 
     private boolean hasFrame;
+    /** Most frames to clients have only encoded fields, and the builder of a rarely used link is not in the cache. */
+    private boolean isBuilderUsed;
+
     private boolean isQueued;
     private boolean isUrgent;
     private boolean isClosed;
@@ -62,38 +68,44 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     }
 
     /** {@code encodedFields} has the setter of each field for {@link #appendEncoded}. */
+    @SuppressWarnings("unchecked") // B builds F.
     public FrameWriter(Outbox outbox, Link<F> link, B frame, List<BiConsumer<B, ByteString>> encodedFields) {
         this.encodedFields = encodedFields;
-        encodedWriters = new FieldWriter[encodedFields.size()];
+        encodedWriters = encodedFields.isEmpty() ? NO_WRITERS : new FieldWriter[encodedFields.size()];
         this.outbox = outbox;
         this.link = link;
         this.frame = frame;
+        emptyFrame = (F) frame.getDefaultInstanceForType();
     }
 
     /** Returns the frame to which the caller adds a message of about {@code bytes}. */
     public B append(int bytes) {
-        if (!isQueued) outbox.writers.add(this);
-        isQueued = true;
-        return appendDeferred(bytes);
-    }
-
-    /** Like {@link #append}, but the frame leaves only once another method has added to it. */
-    public B appendDeferred(int bytes) {
-        if (countFrameBytes() >= outbox.maxFrameBytes) sendFrame();
+        startFrame(/* isUrgentFrame= */ false);
         frameBytes += bytes;
-        hasFrame = true;
+        isBuilderUsed = true;
         return frame;
     }
 
     /** Like {@link #append}, but the frame leaves before those without such a message. Each costs a system call. */
     public B appendUrgent(int bytes) {
-        if (!isUrgent) outbox.urgentWriters.add(this);
-        isUrgent = true;
+        startFrame(/* isUrgentFrame= */ true);
         return append(bytes);
     }
 
+    /** Makes the next flush send a frame, even an empty one. For {@code isUrgentFrame}, see {@link #appendUrgent}. */
+    public void startFrame(boolean isUrgentFrame) {
+        if (isUrgentFrame && !isUrgent) {
+            outbox.urgentWriters.add(this);
+            isUrgent = true;
+        }
+        if (!isQueued) outbox.writers.add(this);
+        isQueued = true;
+        if (countFrameBytes() >= outbox.maxFrameBytes) sendFrame();
+        hasFrame = true;
+    }
+
     /**
-     * Returns the writer of one encoded field of the current frame, for one message. Call another append method first,
+     * Returns the writer of one encoded field of the current frame, for one message. Call {@link #startFrame} first,
      * which decides when the frame leaves.
      */
     public FieldWriter appendEncoded(int fieldIndex) {
@@ -137,6 +149,7 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
 
     @SuppressWarnings("unchecked") // B builds F.
     private void sendFrame() {
+        if (!hasFrame) return;
         long byteCount = countFrameBytes();
         recentFrameBytes = WriterPool.updateExpectedBytes(recentFrameBytes, (int) byteCount);
         for (int index = 0; index < encodedWriters.length; index++) {
@@ -145,16 +158,19 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
             encodedFields.get(index).accept(frame, writer.toByteString());
             outbox.writerPool.releaseWriter(writer);
             encodedWriters[index] = null;
+            isBuilderUsed = true;
         }
+        F message = isBuilderUsed ? (F) frame.build() : emptyFrame;
         FieldWriter frameFields = fields;
         fields = null;
         if (frameFields != null) {
-            if (!isClosed) link.sendWithFields((F) frame.build(), frameFields, byteCount);
+            if (!isClosed) link.sendWithFields(message, frameFields, byteCount);
             outbox.writerPool.releaseWriter(frameFields);
-        } else if (hasFrame && !isClosed) {
-            link.send((F) frame.build(), byteCount);
+        } else if (!isClosed) {
+            link.send(message, byteCount);
         }
-        frame.clear();
+        if (isBuilderUsed) frame.clear();
+        isBuilderUsed = false;
         frameBytes = 0;
         hasFrame = false;
     }

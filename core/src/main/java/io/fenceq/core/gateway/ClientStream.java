@@ -28,6 +28,8 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.protocol.wire.FieldWriter;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +39,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of one OpenStream call. */
 final class ClientStream implements SessionStream, ClientListener {
-    /** The API promises a frame every 500 ms, a stream is checked every 100 ms, and the SDKs leave after 625 ms. */
-    private static final long HEARTBEAT_DELAY_NANOS = 300 * MILLISECOND;
+    /**
+     * The API promises a frame every 500 ms, and the SDKs leave after 625 ms. A stream is checked every 100 ms, so an idle
+     * one gets a heartbeat at every fourth check, unless the checks' jitter exceeds 10 ms.
+     */
+    private static final long HEARTBEAT_DELAY_NANOS = 310 * MILLISECOND;
+
+    /** After this time, a stream's heartbeat joins that of another stream of its connection. */
+    private static final long SHARED_HEARTBEAT_DELAY_NANOS = 100 * MILLISECOND;
 
     /** A producer that awaits responses can leave after 500 ms. */
     private static final long WAITING_PRODUCER_HEARTBEAT_DELAY_NANOS = 100 * MILLISECOND;
@@ -55,14 +63,20 @@ final class ClientStream implements SessionStream, ClientListener {
     final Principal principal;
     final CallerStatus callerStatus = new CallerStatus();
     private final StreamDelay delay;
-    private final RefusalPacer refusalPacer = new RefusalPacer(this::sendResponse);
+    private final long connectionId;
     private final InputThrottle inputThrottle;
     private final FrameWriter<ServerFrame, ServerFrame.Builder> writer;
     private final Map<Long, Runnable> cancellationsByPollId = new LinkedHashMap<>();
+    /** Null until the stream has made a request that can be refused late. */
+    private @Nullable RefusalPacer refusalPacer;
+
     private @Nullable StreamSession session;
     private @Nullable ProducerHints producerHints;
     private @Nullable WorkerHints workerHints;
     private OptionalLong reportedHistoryId = OptionalLong.empty();
+    /** The requests of the successful completions whose responses wait for the next frame. */
+    private long[] deferredRequestIds = LongArrays.EMPTY_ARRAY;
+
     private int deferredResponseCount;
     private int pendingRequestCount;
     private long lastFrameNanos;
@@ -76,6 +90,7 @@ final class ClientStream implements SessionStream, ClientListener {
     ClientStream(Gateway gateway, Principal principal, FrameWriter.Outbox outbox, Link<ServerFrame> link) {
         this.gateway = gateway;
         this.principal = principal;
+        connectionId = link.getConnectionId() == 0 ? --gateway.lastUnsharedConnectionId : link.getConnectionId();
         delay = new StreamDelay(gateway.context.getNanos() / MILLISECOND);
         inputThrottle = new InputThrottle(link, gateway.router.pauses);
         writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
@@ -90,8 +105,13 @@ final class ClientStream implements SessionStream, ClientListener {
 
     @Override
     public ServerFrame.Builder append(int bytes) {
-        postponeHeartbeat();
+        startFrame(/* isUrgent= */ false);
         return writer.append(bytes);
+    }
+
+    @Override
+    public long getConnectionId() {
+        return connectionId;
     }
 
     @Override
@@ -100,8 +120,7 @@ final class ClientStream implements SessionStream, ClientListener {
             append(FrameWriter.SMALL_MESSAGE_BYTES).addLeaseNotices(createNotice(handOut.parseTask()));
             return;
         }
-        postponeHeartbeat();
-        writer.appendUrgent(0);
+        startFrame(/* isUrgent= */ true);
         handOut.writeTask(writer.appendField(), workerDeadlineMillis, idempotencyKey);
     }
 
@@ -126,7 +145,7 @@ final class ClientStream implements SessionStream, ClientListener {
         if (frame.getRequestsRouteHints() && producerHints == null) {
             producerHints = new ProducerHints(this, principal, gateway);
         }
-        if (frame.getWorkerTimeMillis() != 0) inputThrottle.recordClientClock();
+        if (session == null && frame.getWorkerTimeMillis() != 0) inputThrottle.recordClientClock();
         callerStatus.transitMillis =
                 delay.recordFrame(frame.getWorkerTimeMillis(), gateway.context.getNanos() / MILLISECOND);
         splitFrame.forEachRequest(this::submitEncoded, this::submit);
@@ -155,7 +174,8 @@ final class ClientStream implements SessionStream, ClientListener {
         if (isClosed) return;
         isClosed = true;
         callerStatus.markDisconnected();
-        refusalPacer.sendAllRefusals();
+        if (refusalPacer != null) refusalPacer.sendAllRefusals();
+        if (deferredResponseCount > 0) startFrame(/* isUrgent= */ false);
         writer.close();
         List.copyOf(cancellationsByPollId.values()).forEach(Runnable::run);
         if (session != null) session.close();
@@ -182,13 +202,19 @@ final class ClientStream implements SessionStream, ClientListener {
         append(0).setGoAway(true);
     }
 
-    void checkLiveness() {
-        refusalPacer.runCheck(gateway.context.getNanos());
-        inputThrottle.runCheck();
-        long heartbeatDelayNanos = session == null && pendingRequestCount > 0
+    boolean isHeartbeatDue() {
+        long delayNanos = session == null && pendingRequestCount > 0
                 ? WAITING_PRODUCER_HEARTBEAT_DELAY_NANOS
                 : HEARTBEAT_DELAY_NANOS;
-        if (gateway.context.getNanos() - lastFrameNanos > heartbeatDelayNanos) append(0);
+        return gateway.context.getNanos() - lastFrameNanos > delayNanos;
+    }
+
+    /** {@code hasDueHeartbeat} says whether that of any stream of the connection is due. They then share a packet. */
+    void checkLiveness(boolean hasDueHeartbeat) {
+        if (refusalPacer != null) refusalPacer.runCheck(gateway.context.getNanos());
+        if (session == null) inputThrottle.runCheck();
+        if (hasDueHeartbeat && gateway.context.getNanos() - lastFrameNanos > SHARED_HEARTBEAT_DELAY_NANOS)
+            startFrame(/* isUrgent= */ false);
         reportSlownessIfChanged();
         reportHistoryIfChanged();
         if (session == null) return;
@@ -222,7 +248,10 @@ final class ClientStream implements SessionStream, ClientListener {
             if (isLate && hasUnavailableResult(response)) sendGoAway();
             if (producerHints != null) producerHints.recordResponse(request, response);
             inputThrottle.recordResponse(request, response);
-            refusalPacer.sendResponse(request, response, gateway.context.getNanos());
+            if (refusalPacer == null && Enqueues.countTasks(request) > 0)
+                refusalPacer = new RefusalPacer(this::sendResponse);
+            if (refusalPacer == null) sendResponse(request.getId(), response);
+            else refusalPacer.sendResponse(request, response, gateway.context.getNanos());
         };
     }
 
@@ -235,22 +264,40 @@ final class ClientStream implements SessionStream, ClientListener {
     /** Call it after the response to a {@link StreamCall}. */
     void recordSuccess() {
         pendingRequestCount--;
-        refusalPacer.recordSuccess(gateway.context.getNanos());
+        if (refusalPacer != null) refusalPacer.recordSuccess(gateway.context.getNanos());
     }
 
-    /** Returns the frame to which the caller adds one response. */
-    FieldWriter appendResponse(boolean isCompletion) {
-        boolean isDeferred = isCompletion
-                && session != null
-                && session.defersCompletionResponses()
-                && ++deferredResponseCount <= MAX_DEFERRED_RESPONSES;
-        if (isDeferred) writer.appendDeferred(0);
-        else append(0);
-        return writer.appendField();
+    /** Sends a response whose field {@code fieldNumber} is the range of {@code bytes}. */
+    void sendResult(long requestId, int fieldNumber, byte[] bytes, int offset, int length) {
+        if (fieldNumber == Response.COMPLETE_TASK_FIELD_NUMBER && tryDeferResponse(requestId, length)) return;
+        startFrame(/* isUrgent= */ false);
+        writeResult(requestId, fieldNumber, bytes, offset, length);
     }
 
-    private void postponeHeartbeat() {
+    private void writeResult(long requestId, int fieldNumber, byte[] bytes, int offset, int length) {
+        FieldWriter frame = writer.appendField();
+        int lengthOffset = frame.beginMessage(ServerFrame.RESPONSES_FIELD_NUMBER);
+        frame.writeVarint(Response.ID_FIELD_NUMBER, requestId);
+        frame.writePresentBytes(fieldNumber, bytes, offset, length);
+        frame.endMessage(lengthOffset);
+    }
+
+    /** Keeps only the ID of a completion with an empty result, so that an idle stream holds no buffer. */
+    private boolean tryDeferResponse(long requestId, int resultBytes) {
+        if (resultBytes > 0
+                || deferredResponseCount == MAX_DEFERRED_RESPONSES
+                || session == null
+                || !session.defersCompletionResponses()) return false;
+        if (deferredRequestIds.length == 0) deferredRequestIds = new long[MAX_DEFERRED_RESPONSES];
+        deferredRequestIds[deferredResponseCount++] = requestId;
+        return true;
+    }
+
+    private void startFrame(boolean isUrgent) {
         lastFrameNanos = gateway.context.getNanos();
+        writer.startFrame(isUrgent);
+        for (int index = 0; index < deferredResponseCount; index++)
+            writeResult(deferredRequestIds[index], Response.COMPLETE_TASK_FIELD_NUMBER, ByteArrays.EMPTY_ARRAY, 0, 0);
         deferredResponseCount = 0;
     }
 
@@ -277,7 +324,7 @@ final class ClientStream implements SessionStream, ClientListener {
 
     private void submitEncoded(EncodedRequest request) {
         boolean isEnqueue = request.getQueue() != null;
-        if (!isEnqueue) inputThrottle.disableThrottling();
+        if (!isEnqueue && session == null) inputThrottle.disableThrottling();
         boolean isRetrySample = isEnqueue && inputThrottle.detectsRetries() && Enqueues.isSampled(request.getTaskKey());
         if (!isFrameLate() && !isRetrySample && StreamCall.tryStart(this, request)) pendingRequestCount++;
         else submit(request.toMessage());
@@ -328,6 +375,9 @@ final class ClientStream implements SessionStream, ClientListener {
         Response identified = response.getId() == id
                 ? response
                 : response.toBuilder().setId(id).build();
-        appendResponse(identified.hasCompleteTask()).writeMessage(ServerFrame.RESPONSES_FIELD_NUMBER, identified);
+        if (response.hasCompleteTask()
+                && tryDeferResponse(id, response.getCompleteTask().getSerializedSize())) return;
+        startFrame(/* isUrgent= */ false);
+        writer.appendField().writeMessage(ServerFrame.RESPONSES_FIELD_NUMBER, identified);
     }
 }

@@ -85,6 +85,10 @@ public final class Gateway implements Role {
     private final RoleExecutor executor;
     private final AuditListener auditListener;
     int nextCallId;
+
+    /** Negative, unlike the IDs that links report. */
+    long lastUnsharedConnectionId;
+
     volatile long announcedClusterId;
 
     public Gateway(

@@ -14,9 +14,7 @@ import io.fenceq.core.metrics.CoreMetrics.Latency;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.wire.FieldReader;
-import io.fenceq.protocol.wire.FieldWriter;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -91,15 +89,12 @@ final class StreamCall extends EncodedCall {
                 route == null ? Latency.COMPLETION : Latency.ENQUEUE, context.getNanos() - startNanos);
         updateAdmission(-1);
         if (route != null) recordEnqueue(route, new FieldReader(bytes, resultOffset, resultLength));
-        FieldWriter frame = stream.appendResponse(route == null);
-        int lengthOffset = frame.beginMessage(ServerFrame.RESPONSES_FIELD_NUMBER);
-        frame.writeVarint(Response.ID_FIELD_NUMBER, clientRequestId);
-        frame.writePresentBytes(
+        stream.sendResult(
+                clientRequestId,
                 route == null ? Response.COMPLETE_TASK_FIELD_NUMBER : Response.ENQUEUE_TASK_FIELD_NUMBER,
                 bytes,
                 resultOffset,
                 resultLength);
-        frame.endMessage(lengthOffset);
         stream.recordSuccess();
     }
 

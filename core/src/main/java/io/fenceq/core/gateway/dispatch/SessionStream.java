@@ -5,6 +5,9 @@ import io.fenceq.protocol.v1.ServerFrame;
 
 /** What a worker's session needs from its client's stream. */
 public interface SessionStream {
+    /** Equal for the streams of one connection, whose frames of one event loop iteration share a packet. */
+    long getConnectionId();
+
     boolean isWritable();
 
     ServerFrame.Builder append(int bytes);

@@ -121,7 +121,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
             return;
         }
         subrequestsById.add(subrequest.request.getId(), subrequest);
-        writer.appendUrgent(0);
+        writer.startFrame(/* isUrgentFrame= */ true);
         FieldWriter output = writer.appendEncoded(0);
         int lengthOffset = output.beginDelimitedMessage();
         output.writeFields(subrequest.request);
@@ -138,7 +138,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
                 && !throttle.tryAcquirePermit(new PartitionId(call.route.queueId(), call.shard), getMillis()))
             return false;
         subrequestsById.add(requestId, call);
-        writer.appendUrgent(0);
+        writer.startFrame(/* isUrgentFrame= */ true);
         FieldWriter output = writer.appendEncoded(0);
         int lengthOffset = output.beginDelimitedMessage();
         router.writeRequest(call, requestId, output);

@@ -62,7 +62,7 @@ class StreamHeartbeatTest {
 
                 @Override
                 public long getConnectionId() {
-                    return 1 + streamIndex % connectionCount;
+                    return 1L + streamIndex % connectionCount;
                 }
 
                 @Override

@@ -21,8 +21,16 @@ public final class FieldWriter {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private byte[] bytes = new byte[INITIAL_BYTES];
+    private byte[] bytes;
     private int size;
+
+    public FieldWriter() {
+        this(INITIAL_BYTES);
+    }
+
+    public FieldWriter(int initialCapacity) {
+        bytes = new byte[initialCapacity];
+    }
 
     /** Returns the array whose first {@link #size} bytes are the output. A further write may replace it. */
     public byte[] getArray() {

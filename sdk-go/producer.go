@@ -38,6 +38,7 @@ type producer struct {
 	callTimeout     time.Duration
 	maxPendingBytes int
 	batcher         *batcher
+	retryBudget     retryBudget
 	senders         sync.WaitGroup
 
 	// mutex also guards the pending calls. A sender holds it except during requests.
@@ -200,7 +201,7 @@ func (p *producer) sendTogether(queue *callQueue, callCount int) {
 	}
 	var outcome enqueueOutcome
 	p.mutex.Unlock()
-	failure := retryUntil(context.Background(), batch[0].deadline, idempotentChange, func(ctx context.Context) *Error {
+	failure := retryUntil(context.Background(), batch[0].deadline, idempotentChange, &p.retryBudget, func(ctx context.Context) *Error {
 		outcome = p.batcher.sendTasks(ctx, tasks, firstCallTime, queue.orderingKey != "")
 		return outcome.failure
 	})

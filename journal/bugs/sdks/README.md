@@ -46,3 +46,4 @@ The Java and TypeScript SDKs, and the HTTP and gRPC servers. The [journal](../..
 - [The TypeScript worker started handlers after `shutdown()`](typescript-handlers-after-shutdown.md)
 - [TypeScript calls rejected with other errors than `FenceqError`](typescript-error-types.md)
 - [TypeScript ignored a task's queue and parts of its predecessor](typescript-queue-and-predecessor-fields.md)
+- [The Python and Go SDKs had no retry budget](python-and-go-retry-budget.md)

@@ -13,7 +13,7 @@ from ._batcher import MAX_BATCH_BYTES, MAX_BATCH_TASKS, Batcher
 from ._errors import FenceqError
 from ._options import ClientOptions
 from ._request import EncodedTask, EnqueueResult
-from ._retry import retry_until
+from ._retry import RetryBudget, retry_until
 from ._suspensions import OrderedCall, Suspensions
 from ._transport import Transport
 
@@ -38,6 +38,7 @@ class Producer:
         self._suspensions = Suspensions(transport)
         self._options = options
         self._batcher = Batcher(transport)
+        self._retry_budget = RetryBudget()
         self._calls_by_key: dict[str, deque[_Call]] = {}
         self._senders: set[asyncio.Task[None]] = set()
         self._pending_bytes = 0
@@ -134,7 +135,7 @@ class Producer:
             self._batcher.send_tasks, [task.json for task in tasks], first_call_times, key is not None
         )
         try:
-            results = iter(await retry_until(batch[0].deadline, make_try))
+            results = iter(await retry_until(batch[0].deadline, make_try, budget=self._retry_budget))
         except FenceqError as error:
             for call in batch:
                 call.may_be_applied |= error.is_outcome_unknown

@@ -1,24 +1,25 @@
 package io.fenceq.store.raft.state;
 
-import com.google.common.collect.Maps;
 import io.fenceq.store.LogKeys;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.raft.codec.WriteCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /**
- * Deletes expired rows from RocksDB, which readers already ignore. It visits each {@link Range} of each shard in turn and examines the
- * next rows after a cursor. It uses up to half of a core while many of the examined rows have expired, and is otherwise
+ * Deletes expired rows from RocksDB, which readers already ignore. It visits each {@link SweptRange} of each shard in turn and examines the
+ * next rows after a cursor, unless the {@link ExpiryBounds} show that none has expired. It uses up to half of a core while many of the examined rows have expired, and is otherwise
  * nearly idle. Expired rows therefore take a bounded fraction of the disk.
  */
 final class ExpirySweeper {
@@ -34,43 +35,13 @@ final class ExpirySweeper {
     private static final int MAX_CREDIT_ROWS = 16 * BUSY_ROWS_PER_STEP;
 
     private static final int SKIP_LIMIT = 1 << 20;
-    private static final Range[] RANGES = Range.values();
-
-    /** The logs have a cursor of their own, so that neither they nor a backlog in another table delays the other. */
-    private enum Range {
-        BEFORE_LOGS(RowFamily.SCANNED),
-        LOGS(RowFamily.SCANNED),
-        AFTER_LOGS(RowFamily.SCANNED),
-        UNSCANNED(RowFamily.UNSCANNED),
-        RETAINED(RowFamily.RETAINED);
-
-        final RowFamily family;
-
-        Range(RowFamily family) {
-            this.family = family;
-        }
-
-        byte[] encodeFromKey(int shard) {
-            return switch (this) {
-                case LOGS -> RowFormat.encodeKey(shard, LogKeys.TABLE);
-                case AFTER_LOGS -> RowFormat.encodeKey(shard, (byte) (LogKeys.TABLE + 1));
-                default -> RowFormat.encodeKey(shard);
-            };
-        }
-
-        byte[] encodeToKey(int shard) {
-            return switch (this) {
-                case BEFORE_LOGS -> LOGS.encodeFromKey(shard);
-                case LOGS -> AFTER_LOGS.encodeFromKey(shard);
-                default -> RowFormat.encodeUpperBound(shard);
-            };
-        }
-    }
+    private static final SweptRange[] RANGES = SweptRange.values();
 
     private final RowDatabase database;
     private final BackgroundTasks tasks;
     private final Executor writerThread;
-    private final NavigableMap<Integer, Long> storedTimesByShard = new ConcurrentSkipListMap<>();
+    private final NavigableSet<Integer> storedShards = new ConcurrentSkipListSet<>();
+    private final AtomicLongArray storedTimesByShard = new AtomicLongArray(WriteCodec.MAX_SHARD_COUNT);
     private final Map<Integer, byte[]> cursorsByRange = new HashMap<>();
     private final LongAdder deletedCount = new LongAdder();
     private int shard = -1;
@@ -89,18 +60,22 @@ final class ExpirySweeper {
 
     /** Rows expire against the shard time in the database. A newer one could be lost in a crash, unlike the delete. */
     void onMetadataWritten(Metadata metadata) {
-        metadata.leasesByShard().forEach((index, lease) -> storedTimesByShard.put(index, lease.shardTimeMillis()));
+        metadata.leasesByShard().forEach((index, lease) -> {
+            storedTimesByShard.set(index, lease.shardTimeMillis());
+            storedShards.add(index);
+        });
     }
 
     /** Returns the shard time in the database. */
     long getStoredTimeMillis(int shardIndex) {
-        return storedTimesByShard.getOrDefault(shardIndex, 0L);
+        return storedTimesByShard.get(shardIndex);
     }
 
     /** Returns the slots in which every row has expired, because they are dropped. */
     List<Integer> listDroppedSlots() {
-        return List.copyOf(Maps.filterValues(storedTimesByShard, timeMillis -> timeMillis == Mutations.NEVER_EXPIRES)
-                .keySet());
+        return storedShards.stream()
+                .filter(slot -> getStoredTimeMillis(slot) == Mutations.NEVER_EXPIRES)
+                .toList();
     }
 
     long getDeletedCount() {
@@ -119,7 +94,7 @@ final class ExpirySweeper {
 
     /** Returns whether enough rows have expired lately to continue at the fast pace. */
     boolean sweepRows() throws RocksDBException {
-        if (storedTimesByShard.isEmpty()) return false;
+        if (storedShards.isEmpty()) return false;
         int rowCount = 0;
         for (int visitCount = 0; visitCount < MAX_VISITS_PER_STEP && rowCount < IDLE_ROWS_PER_STEP; visitCount++) {
             if (!isBusy) moveToNextRange();
@@ -132,21 +107,27 @@ final class ExpirySweeper {
     private void moveToNextRange() {
         rangeIndex = (rangeIndex + 1) % RANGES.length;
         if (rangeIndex == 0) {
-            Integer nextShard = storedTimesByShard.higherKey(shard);
-            shard = nextShard != null ? nextShard : storedTimesByShard.firstKey();
+            Integer nextShard = storedShards.higher(shard);
+            shard = nextShard != null ? nextShard : storedShards.first();
         }
     }
 
     /** Returns the number of examined rows. */
     private int sweepRange() throws RocksDBException {
-        Range range = RANGES[rangeIndex];
-        int rangeId = shard * RANGES.length + rangeIndex;
+        SweptRange range = RANGES[rangeIndex];
+        int rangeId = range.getId(shard);
         long shardTimeMillis = getStoredTimeMillis(shard);
         byte[] cursor = cursorsByRange.remove(rangeId);
+        ExpiryBounds bounds = database.getExpiryBounds();
+        if (cursor == null) {
+            if (!bounds.mayHaveExpiredRows(rangeId, shardTimeMillis)) return 0;
+            bounds.startPass(rangeId);
+        }
+        long minExpiryMillis = Mutations.NEVER_EXPIRES;
         byte[] fromKey = cursor != null ? cursor : range.encodeFromKey(shard);
         byte[] toKey = range.encodeToKey(shard);
         // The expired rows of a log always follow the tombstones of its earlier rows.
-        long skipLimit = range == Range.LOGS ? RangeIterator.NO_SKIP_LIMIT : SKIP_LIMIT;
+        long skipLimit = range == SweptRange.LOGS ? RangeIterator.NO_SKIP_LIMIT : SKIP_LIMIT;
         byte[] valueHeader = new byte[RowFormat.MAX_VALUE_HEADER_BYTES];
         List<byte[]> expiredKeys = new ArrayList<>();
         long scannedSequence = database.getRocksDb().getLatestSequenceNumber();
@@ -162,10 +143,12 @@ final class ExpirySweeper {
                 rows.copyStoredValue(valueHeader);
                 boolean isExpired = RowFormat.isExpired(valueHeader, shardTimeMillis);
                 if (isExpired) expiredKeys.add(rows.getStoredKey());
+                else minExpiryMillis = Math.min(minExpiryMillis, RowFormat.decodeExpiry(valueHeader));
                 // A log can grow faster than a cursor passes its unexpired rows.
-                if (!isExpired && range == Range.LOGS) rows.moveTo(encodeLogEnd(rows.getStoredKey()));
+                if (!isExpired && range == SweptRange.LOGS) rows.moveTo(encodeLogEnd(rows.getStoredKey()));
                 else rows.moveToNext();
             }
+            bounds.lowerBound(rangeId, rows.hasReachedSkipLimit() ? 0 : minExpiryMillis);
         }
         creditRows += BUSY_EXPIRY_RATIO * expiredKeys.size();
         isBusy = cursorsByRange.containsKey(rangeId) && expiredKeys.size() >= maxRowCount / BUSY_EXPIRY_RATIO;

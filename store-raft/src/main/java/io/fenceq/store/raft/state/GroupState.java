@@ -4,25 +4,22 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
-import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.Seals;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
-import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.consensus.StatePosition;
 import io.fenceq.store.raft.state.archive.ArchiveMaintenance;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -46,8 +43,7 @@ final class GroupState implements AutoCloseable {
     private final Executor flushThread;
     private final Executor checksumThread;
     private final WriteBehindQueue queue;
-    private final AtomicReferenceArray<@Nullable ShardHead> heads =
-            new AtomicReferenceArray<>(WriteCodec.MAX_SHARD_COUNT);
+    private final ShardHeads heads;
     private final long consistentIndex;
     private final SnapshotExports exports;
     private final ExpirySweeper sweeper;
@@ -61,15 +57,9 @@ final class GroupState implements AutoCloseable {
     private volatile long tableFileBytes;
 
     // Only the apply thread uses these fields.
-    private final BitSet changedShards = new BitSet();
     private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> lastChecksum = CompletableFuture.completedFuture(true);
     private long lastFlushNanos = System.nanoTime();
-
-    /** A shard's lease, and the position after the mutations that the lease reflects. */
-    private record ShardHead(LeaseRecord lease, long endPosition) {
-        static final ShardHead INITIAL = new ShardHead(LeaseRecord.INITIAL, 0);
-    }
 
     /** Takes ownership of {@code database} if it returns. */
     GroupState(RowDatabase database, StorageResources resources) throws RocksDBException {
@@ -98,7 +88,7 @@ final class GroupState implements AutoCloseable {
                 writerThread,
                 reads,
                 sweeper::onMetadataWritten);
-        metadata.leasesByShard().forEach((shard, lease) -> heads.set(shard, new ShardHead(lease, 0)));
+        heads = new ShardHeads(metadata.leasesByShard());
         compactor = new TombstoneCompactor(database, resources.getMemtableBytes() / 8, sweeper::listDroppedSlots);
         exports = new SnapshotExports(tasks);
         startArchiveMaintenance(resources);
@@ -159,17 +149,19 @@ final class GroupState implements AutoCloseable {
         return queue.hasSpareBuffer();
     }
 
-    WriteResult applyOperation(WriteOperation operation) {
-        int shard = operation.shard();
-        LeaseRecord lease = getLease(shard);
-        LeaseRules.Decision decision = LeaseRules.decideWrite(lease, operation);
-        if (!decision.lease().equals(lease)) {
-            Mutations mutations =
-                    decision.appliesMutations() ? ((WriteOperation.Commit) operation).mutations() : Mutations.EMPTY;
-            heads.setRelease(shard, new ShardHead(decision.lease(), queue.appendMutations(shard, mutations)));
-            changedShards.set(shard);
+    /** Reads see the effects after {@link #finishEntry}. */
+    List<WriteResult> applyOperations(List<WriteOperation> operations) {
+        heads.prefetchLeases(operations);
+        List<WriteResult> results = new ArrayList<>(operations.size());
+        for (WriteOperation operation : operations) {
+            int shard = operation.shard();
+            LeaseRules.Decision decision = LeaseRules.decideWrite(heads.getLease(shard), operation);
+            if (decision.appliesMutations())
+                queue.appendMutations(shard, ((WriteOperation.Commit) operation).mutations());
+            if (!decision.lease().equals(heads.getLease(shard))) heads.setLease(shard, decision.lease());
+            results.add(decision.result());
         }
-        return decision.result();
+        return results;
     }
 
     void finishEntry(long index) {
@@ -178,6 +170,7 @@ final class GroupState implements AutoCloseable {
             throw new IllegalStateException(
                     "log entry out of order: index=" + index + ", appliedIndex=" + appliedIndex);
         }
+        heads.publishLeases(queue.indexMutations());
         appliedIndex = index;
         queue.finishEntry(index);
         exports.startRequestedExport(this::takeSnapshot, position.lastEntry());
@@ -238,7 +231,7 @@ final class GroupState implements AutoCloseable {
             tasks.checkRunning();
             if (appliedIndex < consistentIndex) return null;
             // The head is read first, so the buffers or the database hold every mutation before its position.
-            ShardHead head = getHead(operation.shard());
+            ShardHeads.Head head = heads.getPublishedHead(operation.shard());
             BufferedView view = new BufferedView(
                     operation.shard(),
                     head.lease(),
@@ -292,12 +285,7 @@ final class GroupState implements AutoCloseable {
     }
 
     LeaseRecord getLease(int shard) {
-        return getHead(shard).lease();
-    }
-
-    private ShardHead getHead(int shard) {
-        ShardHead head = heads.getAcquire(shard);
-        return head != null ? head : ShardHead.INITIAL;
+        return heads.getPublishedHead(shard).lease();
     }
 
     private CompletableFuture<Void> flushAfter(CompletableFuture<Void> write) {
@@ -316,10 +304,7 @@ final class GroupState implements AutoCloseable {
     }
 
     private CompletableFuture<Void> queueRange() {
-        Map<Integer, LeaseRecord> changedLeases = new HashMap<>();
-        changedShards.stream().forEach(shard -> changedLeases.put(shard, getLease(shard)));
-        changedShards.clear();
-        return queue.queueRange(appliedIndex, changedLeases);
+        return queue.queueRange(appliedIndex, heads.takeChangedLeases());
     }
 
     private long computeChecksum(RowSnapshot snapshot) throws RocksDBException, IOException {

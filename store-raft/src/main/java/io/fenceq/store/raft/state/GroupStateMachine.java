@@ -15,7 +15,6 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -137,11 +136,7 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
 
     @Override
     public List<WriteResult> applyCommand(ByteBuffer command) {
-        GroupState target = getState();
-        List<WriteOperation> operations = WriteCodec.decodeRequest(Unpooled.wrappedBuffer(command));
-        List<WriteResult> results = new ArrayList<>(operations.size());
-        for (WriteOperation operation : operations) results.add(target.applyOperation(operation));
-        return results;
+        return getState().applyOperations(WriteCodec.decodeRequest(Unpooled.wrappedBuffer(command)));
     }
 
     @Override

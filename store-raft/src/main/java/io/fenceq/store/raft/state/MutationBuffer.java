@@ -55,10 +55,13 @@ final class MutationBuffer {
     /** For each chain of scanned keys, the index + 1 of the newest key's first mutation. Prefixes may share a chain. */
     private final AtomicIntegerArray chainHeads;
 
+    private final int[] chunkOffsets = new int[INDEX_CHUNK_LENGTH];
+
     private ScanIndex scanIndex = new ScanIndex(this);
     private long firstPosition;
     private int byteCount;
     private int mutationCount;
+    private int indexedCount;
 
     MutationBuffer(int byteCapacity) {
         this(byteCapacity, byteCapacity / EXPECTED_MUTATION_BYTES);
@@ -84,6 +87,7 @@ final class MutationBuffer {
         firstPosition = 0;
         byteCount = 0;
         mutationCount = 0;
+        indexedCount = 0;
         return this;
     }
 
@@ -127,19 +131,26 @@ final class MutationBuffer {
             int length = MutationReader.getLengthAt(bytes, getOffset(index));
             copy.appendMutations(getShard(index), new Mutations(bytes, getOffset(index), length));
         }
+        copy.indexMutations();
         return copy;
     }
 
-    /** Appends and indexes {@code mutations}, for which {@link #ensureCapacity} has returned this buffer. */
+    /**
+     * Appends {@code mutations}, for which {@link #ensureCapacity} has returned this buffer. No limit may include them before
+     * {@link #indexMutations}.
+     */
     void appendMutations(int shard, Mutations mutations) {
         // The source is in the CPU cache afterwards, whereas the stores of the copy are still waiting for memory.
         mutations.copyTo(bytes, byteCount);
         byte[] source = mutations.getArray();
         int endOffset = mutations.getOffset() + mutations.getByteCount();
-        int firstIndex = mutationCount;
         for (int offset = mutations.getOffset(); offset < endOffset; ) offset += addMutation(shard, source, offset);
-        for (int index = firstIndex; index < mutationCount; index += INDEX_CHUNK_LENGTH)
-            indexChunk(index, Math.min(mutationCount, index + INDEX_CHUNK_LENGTH));
+        while (mutationCount - indexedCount >= INDEX_CHUNK_LENGTH) indexChunk(indexedCount + INDEX_CHUNK_LENGTH);
+    }
+
+    /** Makes all appended mutations searchable. The cache misses of many small commits overlap in one call. */
+    void indexMutations() {
+        indexChunk(mutationCount);
     }
 
     /** Loads the hash slots of {@code hashes[start]} to {@code hashes[end - 1]} into the CPU cache. See {@link Prefetches}. */
@@ -149,12 +160,38 @@ final class MutationBuffer {
         return sum;
     }
 
-    /** Returns false if no mutation has a key with {@code keyHash}. It reads only the hash slots. */
-    boolean mayContain(long keyHash) {
+    /**
+     * After {@link #prefetchSlots}, loads the fields and keys of the mutations that probably have these hashes into the CPU cache.
+     * It overwrites {@code end - start} elements of {@code scratch}.
+     */
+    int prefetchMatches(long[] hashes, int start, int end, int[] scratch) {
+        int count = 0;
+        for (int i = start; i < end; i++) {
+            scratch[count] = findProbableMutation(hashes[i]);
+            count += ~scratch[count] >>> 31;
+        }
+        return prefetchMutations(scratch, count);
+    }
+
+    /** Loads the fields and keys of the mutations at the first {@code count} of {@code indexes}, which it overwrites. */
+    int prefetchMutations(int[] indexes, int count) {
+        // Each loop has one independent load per iteration, so that many are in progress at a time.
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += getPrefix(indexes[i]);
+            indexes[i] = getOffset(indexes[i]);
+        }
+        for (int i = 0; i < count; i++)
+            sum += bytes[indexes[i]] + bytes[Math.min(indexes[i] + EXPECTED_KEY_END_BYTES, bytes.length - 1)];
+        return sum;
+    }
+
+    /** Returns the last mutation of a key that has the low half of {@code keyHash}, or {@link #NONE}. It reads only hash slots. */
+    @SuppressWarnings("ShortCircuitBoolean") // Either condition alone is unpredictable, and their union is mostly true.
+    int findProbableMutation(long keyHash) {
         for (int slot = getFirstSlot((int) keyHash); ; slot = getNextSlot(slot)) {
             long content = (long) SLOT.getAcquire(slots, slot);
-            if (content == 0) return false;
-            if ((int) (content >>> 32) == (int) keyHash) return true;
+            if (content == 0 | (int) (content >>> 32) == (int) keyHash) return (int) content - 1;
         }
     }
 
@@ -283,18 +320,13 @@ final class MutationBuffer {
         return length;
     }
 
-    private void indexChunk(int start, int end) {
+    private void indexChunk(int end) {
+        int start = indexedCount;
         int sum = prefetchSlots(keyHashes, start, end);
-        for (int index = start; index < end; index++) {
-            int hash = (int) keyHashes[index];
-            long content = slots[getFirstSlot(hash)];
-            // A branch would be mispredicted for every other mutation, which discards the loads in progress.
-            int matchMask = (int) ((((content >>> 32) ^ Integer.toUnsignedLong(hash)) - 1) >> 63);
-            int offset = getOffset(Math.max(0, (int) content - 1) & matchMask);
-            sum += bytes[offset] + bytes[Math.min(offset + EXPECTED_KEY_END_BYTES, bytes.length - 1)];
-        }
-        Prefetches.consumeSum(sum);
+        for (int index = start; index < end; index++) sum += chainHeads.getPlain(getChain(getPrefix(index)));
+        Prefetches.consumeSum(sum + prefetchMatches(keyHashes, start, end, chunkOffsets));
         for (int index = start; index < end; index++) indexMutation(index);
+        indexedCount = end;
     }
 
     private void indexMutation(int index) {

@@ -1,26 +1,28 @@
 package io.fenceq.store.raft.state;
 
-import static io.fenceq.store.raft.state.MutationBuffer.PREFETCH_COUNT;
-
 import io.fenceq.store.ArchivedKeys;
 import java.util.Arrays;
 
 /**
  * The mutations of one {@link MutationBuffer} that {@link NetEffectWriter} must write. Each step handles {@link
- * MutationBuffer#PREFETCH_COUNT} mutations together, so that their cache misses overlap.
+ * #CHUNK_LENGTH} mutations together, so that their cache misses overlap.
  */
 final class MutationSelection {
+    private static final int CHUNK_LENGTH = 128;
+
     private final RowDatabase database;
     private final MutationBuffer buffer;
-    private final int[] chunkIndexes = new int[PREFETCH_COUNT];
-    private final long[] chunkHashes = new long[PREFETCH_COUNT];
-    private final StoredKeyFilter[] chunkFilters = new StoredKeyFilter[PREFETCH_COUNT];
+    private final int[] chunkIndexes = new int[CHUNK_LENGTH];
+    private final int[] newerIndexes = new int[CHUNK_LENGTH];
+    private final boolean[] isCandidate = new boolean[CHUNK_LENGTH];
+    private final long[] chunkHashes = new long[CHUNK_LENGTH];
+    private final StoredKeyFilter[] chunkFilters = new StoredKeyFilter[CHUNK_LENGTH];
 
     private final IntList archivedPuts = new IntList();
 
     // The mutations that change RocksDB, and the hashes of their keys.
-    private int[] indexes = new int[PREFETCH_COUNT];
-    private long[] hashes = new long[PREFETCH_COUNT];
+    private int[] indexes = new int[CHUNK_LENGTH];
+    private long[] hashes = new long[CHUNK_LENGTH];
     private int count;
     private int deleteCount;
 
@@ -44,12 +46,14 @@ final class MutationSelection {
     void removeReplaced(MutationBuffer newer, int newerLimit) {
         if (newerLimit == 0) return;
         int keptCount = 0;
-        for (int i = 0; i < count; i++) {
-            if (i % PREFETCH_COUNT == 0)
-                Prefetches.consumeSum(newer.prefetchSlots(hashes, i, Math.min(count, i + PREFETCH_COUNT)));
-            if (!newer.mayContain(hashes[i]) || !isReplaced(i, newer, newerLimit)) {
-                indexes[keptCount] = indexes[i];
-                hashes[keptCount++] = hashes[i];
+        for (int start = 0; start < count; start += CHUNK_LENGTH) {
+            int end = Math.min(count, start + CHUNK_LENGTH);
+            prefetchCandidates(newer, start, end);
+            for (int i = start; i < end; i++) {
+                if (!isCandidate[i - start] || !isReplaced(i, newer, newerLimit)) {
+                    indexes[keptCount] = indexes[i];
+                    hashes[keptCount++] = hashes[i];
+                }
             }
         }
         count = keptCount;
@@ -88,7 +92,7 @@ final class MutationSelection {
     private int addChunk(int fromIndex, int limit, int versionLimit) {
         int chunkLength = 0;
         int endIndex = fromIndex;
-        for (; endIndex < limit && chunkLength < PREFETCH_COUNT; endIndex++) {
+        for (; endIndex < limit && chunkLength < CHUNK_LENGTH; endIndex++) {
             chunkIndexes[chunkLength] = endIndex;
             chunkLength += buffer.isLastVersion(endIndex, versionLimit) ? 1 : 0;
         }
@@ -113,6 +117,21 @@ final class MutationSelection {
         }
         indexes[count] = index;
         hashes[count++] = hash;
+    }
+
+    /** Sets {@link #isCandidate} for the changes whose hashes are in {@code newer}, and loads both keys of each. */
+    private void prefetchCandidates(MutationBuffer newer, int start, int end) {
+        int sum = newer.prefetchSlots(hashes, start, end);
+        int candidateCount = 0;
+        for (int i = start; i < end; i++) {
+            int newerIndex = newer.findProbableMutation(hashes[i]);
+            isCandidate[i - start] = newerIndex != MutationBuffer.NONE;
+            chunkIndexes[candidateCount] = indexes[i];
+            newerIndexes[candidateCount] = newerIndex;
+            candidateCount += ~newerIndex >>> 31;
+        }
+        sum += buffer.prefetchMutations(chunkIndexes, candidateCount);
+        Prefetches.consumeSum(sum + newer.prefetchMutations(newerIndexes, candidateCount));
     }
 
     private boolean isReplaced(int i, MutationBuffer newer, int newerLimit) {

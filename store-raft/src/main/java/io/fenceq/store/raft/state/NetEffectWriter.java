@@ -3,8 +3,11 @@ package io.fenceq.store.raft.state;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.MutationReader;
+import io.fenceq.store.Mutations;
 import io.fenceq.store.raft.state.archive.ArchiveBatch;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -20,6 +23,7 @@ final class NetEffectWriter {
     private final LongAdder putCount = new LongAdder();
     private final LongAdder tombstoneCount = new LongAdder();
     private final EncodedBatch rows = new EncodedBatch();
+    private final Map<Integer, Long> minExpiriesByRangeId = new HashMap<>();
 
     NetEffectWriter(RowDatabase database) {
         this.database = database;
@@ -68,10 +72,12 @@ final class NetEffectWriter {
             int index = sorted.takeNextIndex();
             writeRow(buffer, index, selection.isTombstone(index));
         }
-        try (WriteBatch batch = rows.takeWriteBatch()) {
+        try (WriteBatch batch = takeRows()) {
             metadata.writeTo(batch);
             database.writeBatch(batch);
         }
+        minExpiriesByRangeId.forEach(database.getExpiryBounds()::lowerBound);
+        minExpiriesByRangeId.clear();
     }
 
     private void archiveRows(MutationBuffer buffer, int[] indexes, Map<Integer, LeaseRecord> leasesByShard)
@@ -93,10 +99,30 @@ final class NetEffectWriter {
 
     private void writeRow(MutationBuffer buffer, int index, boolean isDelete) throws RocksDBException {
         int familyId = database.getFamilyId(buffer.getFamily(index));
-        rows.addMutation(familyId, buffer.getShard(index), buffer.getBytes(), buffer.readMutation(index), isDelete);
+        MutationReader mutation = buffer.readMutation(index);
+        rows.addMutation(familyId, buffer.getShard(index), buffer.getBytes(), mutation, isDelete);
+        SweptRange range = SweptRange.forFirstKeyByte((byte) buffer.getPrefix(index));
+        // The sweeper has not read the rows of a log behind its first unexpired one, which a delete can expose.
+        long expiresAtMillis =
+                !isDelete ? mutation.getExpiresAtMillis() : range == SweptRange.LOGS ? 0 : Mutations.NEVER_EXPIRES;
+        if (expiresAtMillis != Mutations.NEVER_EXPIRES)
+            minExpiriesByRangeId.merge(range.getId(buffer.getShard(index)), expiresAtMillis, Math::min);
+        if (!isDelete && range.family == RowFamily.SCANNED) {
+            database.getKeyFilter(RowFamily.SCANNED)
+                    .addPrefix(
+                            buffer.getShard(index),
+                            buffer.getBytes(),
+                            mutation.getKeyOffset(),
+                            mutation.getKeyLength());
+        }
         if (!rows.isFull()) return;
-        try (WriteBatch batch = rows.takeWriteBatch()) {
+        try (WriteBatch batch = takeRows()) {
             database.writeBatch(batch);
         }
+    }
+
+    private WriteBatch takeRows() {
+        database.getKeyFilter(RowFamily.SCANNED).flushKeys();
+        return rows.takeWriteBatch();
     }
 }

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -12,7 +14,9 @@ final class RowCursor implements StoredRows, AutoCloseable {
     private final RowDatabase database;
     private final byte[] toKey;
     private final TombstoneListener listener;
-    private RangeIterator iterator;
+    /** Null if the key filter shows that the range is empty. */
+    private @Nullable RangeIterator iterator;
+
     private byte[] lastStoredKey;
     private boolean hasPassedLastKey;
     private boolean isKeyCurrent;
@@ -28,13 +32,14 @@ final class RowCursor implements StoredRows, AutoCloseable {
         this.toKey = toKey;
         this.listener = listener;
         lastStoredKey = fromKey;
+        if (!database.getKeyFilter(RowFamily.SCANNED).mayContainRange(fromKey, toKey)) return;
         iterator = new RangeIterator(
                 database, RowFamily.SCANNED, fromKey, toKey, TOMBSTONE_REPORT_COUNT, /* fillsCache= */ true);
     }
 
     @Override
     public byte @Nullable [] getKey() throws RocksDBException {
-        if (isKeyCurrent) return key;
+        if (isKeyCurrent || iterator == null) return key;
         boolean hasRow = iterator.hasRow();
         if (!hasRow && iterator.hasReachedSkipLimit()) {
             byte[] fromKey = hasPassedLastKey ? Arrays.copyOf(lastStoredKey, lastStoredKey.length + 1) : lastStoredKey;
@@ -53,18 +58,18 @@ final class RowCursor implements StoredRows, AutoCloseable {
 
     @Override
     public byte[] getStoredValue() {
-        return iterator.getStoredValue();
+        return requireNonNull(iterator).getStoredValue();
     }
 
     @Override
     public void moveToNext() {
-        iterator.moveToNext();
+        requireNonNull(iterator).moveToNext();
         hasPassedLastKey = true;
         isKeyCurrent = false;
     }
 
     @Override
     public void close() {
-        iterator.close();
+        if (iterator != null) iterator.close();
     }
 }

@@ -55,6 +55,7 @@ final class RowDatabase implements AutoCloseable {
     private final Map<RowFamily, Family> families = new EnumMap<>(RowFamily.class);
 
     private final ReadBarrier reads = new ReadBarrier();
+    private final ExpiryBounds expiryBounds;
     private final Archive archive;
     private volatile boolean isCancelled;
 
@@ -75,6 +76,7 @@ final class RowDatabase implements AutoCloseable {
         }
         try {
             byte[] manifest = Objects.requireNonNullElse(rocksDb.get(Metadata.ARCHIVE_MANIFEST_KEY), new byte[0]);
+            expiryBounds = new ExpiryBounds(hasRows());
             archive = new Archive(directory, manifest, new ArchiveHost());
         } catch (IOException | RocksDBException e) {
             closeRocksDb();
@@ -101,6 +103,10 @@ final class RowDatabase implements AutoCloseable {
 
     Archive getArchive() {
         return archive;
+    }
+
+    ExpiryBounds getExpiryBounds() {
+        return expiryBounds;
     }
 
     ReadBarrier getReads() {
@@ -237,6 +243,11 @@ final class RowDatabase implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The log is not replayed into memtables before the database is open, so every row is in a file. */
+    private boolean hasRows() throws RocksDBException {
+        return rocksDb.getAggregatedLongProperty("rocksdb.live-sst-files-size") > 0;
     }
 
     private void closeRocksDb() {

@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.state;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,8 @@ import org.rocksdb.RocksIterator;
 
 /**
  * Tells with one memory access that a column family does not hold a key. That saves a missing Get from probing a filter in
- * every level of the LSM tree, and a short-lived row from leaving a tombstone.
+ * every level of the LSM tree, and a short-lived row from leaving a tombstone. The filter of the scanned keys also has their
+ * first {@link #PREFIX_BYTES}, which saves a scan of an empty range from opening an iterator.
  *
  * <p>Invariant: a published filter contains every key that has a row in the column family. The writer thread adds a key
  * before it writes the row. A background scan builds the filter after the start, and again when it is full or holds mostly
@@ -18,6 +20,9 @@ import org.rocksdb.RocksIterator;
  */
 final class StoredKeyFilter {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+
+    /** A table and an ID, which the bounds of most scans share. */
+    static final int PREFIX_BYTES = 1 + Long.BYTES;
 
     /** At 12 bits per key, about 1% of the absent keys pass. */
     private static final int KEYS_PER_WORD = 5;
@@ -64,6 +69,12 @@ final class StoredKeyFilter {
         return filter == null || filter.mayContain(hash);
     }
 
+    /** Returns false if the column family of the scanned keys has no row between two stored keys. */
+    boolean mayContainRange(byte[] fromKey, byte[] toKey) {
+        return Arrays.mismatch(fromKey, toKey) < RowFormat.SHARD_BYTES + PREFIX_BYTES
+                || mayContain(hashStoredKey(fromKey, PREFIX_BYTES));
+    }
+
     /** Loads what {@link #mayContain} reads into the CPU cache. See {@link Prefetches}. */
     int prefetchKey(long hash) {
         WordBloomFilter filter = published;
@@ -84,6 +95,13 @@ final class StoredKeyFilter {
     void addKey(long hash) {
         pendingHashes[pendingCount++] = hash;
         if (pendingCount == pendingHashes.length) flushKeys();
+    }
+
+    /** Like {@link #addKey}, for the prefix of a scanned key. It is fastest if the keys are sorted. */
+    void addPrefix(int shard, byte[] key, int keyOffset, int keyLength) {
+        if (keyLength <= PREFIX_BYTES) return;
+        long hash = Hashes.hashKey(shard, key, keyOffset, PREFIX_BYTES);
+        if (pendingCount == 0 || hash != pendingHashes[pendingCount - 1]) addKey(hash);
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the writer thread updates addedCount.
@@ -154,21 +172,31 @@ final class StoredKeyFilter {
         long[] hashes = new long[Long.SIZE];
         byte[] key = new byte[RowFormat.MAX_STORED_KEY_BYTES];
         scannedCount = 0;
+        Long lastPrefixHash = null;
         try (ReadOptions options = new ReadOptions().setFillCache(false);
                 RocksIterator rows = database.getRocksDb().newIterator(database.getHandle(family), options)) {
             rows.seekToFirst();
             while (rows.isValid()) {
                 tasks.checkRunning();
                 int count = 0;
-                for (; count < hashes.length && rows.isValid(); count++, rows.next()) {
+                for (; count + 1 < hashes.length && rows.isValid(); rows.next()) {
                     int keyLength = rows.key(key) - RowFormat.SHARD_BYTES;
-                    hashes[count] = Hashes.hashKey(RowFormat.decodeShard(key), key, RowFormat.SHARD_BYTES, keyLength);
+                    hashes[count++] = hashStoredKey(key, keyLength);
+                    if (family != RowFamily.SCANNED || keyLength <= PREFIX_BYTES) continue;
+                    long prefixHash = hashStoredKey(key, PREFIX_BYTES);
+                    if (lastPrefixHash == null || prefixHash != lastPrefixHash) hashes[count++] = prefixHash;
+                    lastPrefixHash = prefixHash;
                 }
                 filter.addHashes(hashes, count);
                 scannedCount += count;
             }
             rows.status();
         }
+    }
+
+    /** Hashes the first {@code keyLength} bytes after the shard. */
+    private static long hashStoredKey(byte[] storedKey, int keyLength) {
+        return Hashes.hashKey(RowFormat.decodeShard(storedKey), storedKey, RowFormat.SHARD_BYTES, keyLength);
     }
 
     private static long getCapacity(int wordCount) {

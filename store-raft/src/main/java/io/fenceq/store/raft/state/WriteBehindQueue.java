@@ -106,15 +106,20 @@ final class WriteBehindQueue {
                 "apply_stall_millis_total", Duration.ofNanos(stallNanos.sum()).toMillis());
     }
 
-    /** Makes {@code mutations} searchable, and returns the position after them. */
-    long appendMutations(int shard, Mutations mutations) {
+    /** No read may see {@code mutations} before {@link #indexMutations}. */
+    void appendMutations(int shard, Mutations mutations) {
         MutationBuffer buffer = activeBuffer.ensureCapacity(mutations);
         if (buffer != activeBuffer) {
             activeBuffer = buffer;
             updateReadableBuffers(buffers -> prependBuffer(buffer, buffers.subList(1, buffers.size())));
         }
         buffer.appendMutations(shard, mutations);
-        return buffer.getEndPosition();
+    }
+
+    /** Makes the appended mutations searchable, and returns the position after them. */
+    long indexMutations() {
+        activeBuffer.indexMutations();
+        return activeBuffer.getEndPosition();
     }
 
     /** Call it once every new read sees the entry, which may then replace older mutations. */

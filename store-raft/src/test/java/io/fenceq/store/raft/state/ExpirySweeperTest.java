@@ -2,6 +2,7 @@ package io.fenceq.store.raft.state;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -60,6 +61,25 @@ final class ExpirySweeperTest {
             assertTrue(stepCount < MAX_STEP_COUNT, "the sweeper does not become idle");
         }
         assertEquals(SHARD_COUNT * ROWS_PER_SHARD, sweeper.getDeletedCount());
+    }
+
+    @Test
+    void readsARangeAgainOnlyOnceOneOfItsRowsCanHaveExpired() throws Exception {
+        writeRows(0, 3, 2 * SHARD_TIME_MILLIS);
+        ExpirySweeper sweeper = createSweeper(Runnable::run);
+        sweeper.sweepRows();
+        int rangeId = SweptRange.UNSCANNED.getId(0);
+        assertFalse(database.getExpiryBounds().mayHaveExpiredRows(rangeId, 2 * SHARD_TIME_MILLIS - 1));
+
+        writeRows(0, 1, SHARD_TIME_MILLIS);
+        sweeper.sweepRows();
+        assertEquals(1, sweeper.getDeletedCount());
+        assertFalse(database.getExpiryBounds().mayHaveExpiredRows(rangeId, 2 * SHARD_TIME_MILLIS - 1));
+
+        leases.put(0, new LeaseRecord(1, 1, 1, "owner", 1, 2, 2 * SHARD_TIME_MILLIS));
+        sweeper.onMetadataWritten(new Metadata(2, 2, StatePosition.ZERO, leases));
+        sweeper.sweepRows();
+        assertEquals(3, sweeper.getDeletedCount());
     }
 
     @Test
@@ -127,6 +147,7 @@ final class ExpirySweeperTest {
             mutations.put(createKey.apply(row), new byte[1], expiresAtMillis);
         }
         buffer.appendMutations(shard, mutations.build());
+        buffer.indexMutations();
         leases.put(shard, new LeaseRecord(1, 1, 1, "owner", 1, 1, SHARD_TIME_MILLIS));
         new NetEffectWriter(database)
                 .writeRange(

@@ -40,8 +40,11 @@ final class ExpirySweeperTest {
     private StorageResources resources;
     private RowDatabase database;
 
+    @TempDir
+    Path directory;
+
     @BeforeEach
-    void openDatabase(@TempDir Path directory) throws Exception {
+    void openDatabase() throws Exception {
         resources = new StorageResources(TestReplica.LARGE_BUDGET_BYTES, 1, directory);
         database = new StateDirectory(directory).openDatabase(resources);
     }
@@ -78,6 +81,18 @@ final class ExpirySweeperTest {
 
         leases.put(0, new LeaseRecord(1, 1, 1, "owner", 1, 2, 2 * SHARD_TIME_MILLIS));
         sweeper.onMetadataWritten(new Metadata(2, 2, StatePosition.ZERO, leases));
+        sweeper.sweepRows();
+        assertEquals(3, sweeper.getDeletedCount());
+    }
+
+    @Test
+    void deletesRowsThatWereWrittenBeforeTheDatabaseWasOpened() throws Exception {
+        writeRows(0, 3, SHARD_TIME_MILLIS);
+        database.flushMemtables();
+        database.close();
+        database = new StateDirectory(directory).openDatabase(resources);
+        ExpirySweeper sweeper = createSweeper(Runnable::run);
+
         sweeper.sweepRows();
         assertEquals(3, sweeper.getDeletedCount());
     }

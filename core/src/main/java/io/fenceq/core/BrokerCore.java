@@ -266,6 +266,11 @@ public final class BrokerCore implements Role {
         }
 
         @Override
+        public boolean isAnySaturated() {
+            return owners.stream().anyMatch(owner -> owner.getStatus().isSaturated());
+        }
+
+        @Override
         public boolean isAnyStalled() {
             return owners.stream().anyMatch(owner -> owner.isStalled(context.getNanos()));
         }

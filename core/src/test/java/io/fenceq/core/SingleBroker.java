@@ -232,6 +232,19 @@ final class SingleBroker implements Clock {
         peerConnector = connector;
     }
 
+    /** Gives every shard's lease to a broker that is not a member, which fences this broker's next commits. */
+    void stealShards() {
+        Store connection = cluster.connect(Runnable::run);
+        for (int shard = 0; shard < shardCount; shard++) {
+            int slot = shard;
+            connection.write(0, List.of(WriteOperation.createLeaseProbe(slot)), results -> {
+                LeaseRecord lease = ((WriteResult.Fenced) results.get(0)).lease();
+                var acquisition = new WriteOperation.AcquireLease(slot, 1, lease.epoch(), "other", lease.viewVersion());
+                connection.write(0, List.of(acquisition), unused -> {});
+            });
+        }
+    }
+
     /** Replaces the broker as a crash would. */
     void restart() {
         store.close();

@@ -57,6 +57,14 @@ public final class AdmissionControl {
         }
     }
 
+    /** Returns whether the owner gets more enqueues than it can start. */
+    public boolean isSaturated() {
+        for (WorkScheduler scheduler : schedulers) {
+            if (scheduler.isSaturated()) return true;
+        }
+        return false;
+    }
+
     /** Refuses the enqueue unless it has started. */
     public void abandonEnqueue(long enqueueId) {
         abandonedEnqueueIds.add(enqueueId);

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkScheduler {
     private static final long CHECK_INTERVAL_NANOS = 50 * MILLISECOND;
 
+    private static final long SATURATED_WAIT_NANOS = 50 * MILLISECOND;
     /** Under lasting overload, regular enqueues form a standing queue once some have waited at this many checks in a row. */
     private static final int STANDING_QUEUE_CHECK_COUNT = 40;
 
@@ -195,6 +196,13 @@ public final class WorkScheduler {
         flow.addPartition(shard, dispatchAction);
         scheduleFlow(flow);
         return false;
+    }
+
+    /** Returns whether regular enqueues wait long, or most enqueues are of queues with refusals. Bulk work alone takes only spare capacity. */
+    boolean isSaturated() {
+        return (hasRefusals && !windows.isBulkYielding())
+                || (!regularEnqueues.isEmpty()
+                        && context.getNanos() - regularEnqueues.iterator().next().arrivalNanos >= SATURATED_WAIT_NANOS);
     }
 
     public boolean withholdsBacklogs() {

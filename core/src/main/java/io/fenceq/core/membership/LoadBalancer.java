@@ -3,6 +3,7 @@ package io.fenceq.core.membership;
 import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A shard at a broker that has claimed another store group costs further requests, and round trips if that broker is
  * far from the leader. So only a saturated broker transfers there, and it takes those shards back once it has capacity.
+ *
+ * <p>A saturated broker's load shows its throughput and not its demand. So it is never a target, and it gives shards to a broker
+ * that is not saturated even if their loads are equal. See journal/gentle-return.md.
  */
 final class LoadBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LoadBalancer.class);
@@ -56,6 +61,12 @@ final class LoadBalancer {
     private static final double SATURATED_UTILIZATION = 0.9;
     private static final double MAX_UTILIZATION_FOR_RETURN = 0.6;
     private static final int SPARE_PERIODS_BEFORE_RETURN = 10;
+    /** Each change of the published flag is a new view, so it needs this many equal samples in a row. */
+    private static final int PERIODS_BEFORE_SATURATION_CHANGE = 2;
+    /** A saturated broker transfers at most one part in this many of its load at a time. */
+    private static final int RELIEF_LOAD_DIVISOR = 8;
+    /** The flag outlasts such a transfer by this time. Otherwise the target, whose load is now higher, would return the shards. */
+    private static final long RELIEF_HOLD_NANOS = 60 * SECOND;
 
     private final Context context;
     private final Membership membership;
@@ -68,6 +79,11 @@ final class LoadBalancer {
     private long periodStartNanos;
     private int imbalancedPeriodCount;
     private int sparePeriodCount;
+    private boolean isSaturated;
+    /** The latest samples in a row that differ from {@link #isSaturated}. */
+    private int contrarySampleCount;
+
+    private long reliefHoldEndNanos;
 
     LoadBalancer(Context context, Membership membership, Membership.LocalOwners owners) {
         this.owners = owners;
@@ -110,16 +126,31 @@ final class LoadBalancer {
         PlacementState.Builder state = membership.getState().toBuilder();
         updateThreadLoads(state, loadsByShard, load);
 
-        List<ShardTransfer> newTransfers = membership.isActive() ? planTransfers(loadsByShard, load) : List.of();
+        sampleSaturation();
+        boolean canTransfer =
+                membership.isActive() && load >= (long) MIN_TRANSFERRING_LOAD * context.options.loadResolution();
+        List<ShardTransfer> newTransfers = canTransfer ? planTransfers(loadsByShard) : List.of();
+        boolean needsRelief = canTransfer && newTransfers.isEmpty() && isSaturated && contrarySampleCount == 0;
+        if (needsRelief) newTransfers = planRelief(loadsByShard, load);
         imbalancedPeriodCount = newTransfers.isEmpty() ? 0 : imbalancedPeriodCount + 1;
         if (imbalancedPeriodCount == IMBALANCED_PERIODS_BEFORE_TRANSFER) {
             imbalancedPeriodCount = 0;
             addTransfers(state, newTransfers);
+            if (needsRelief) reliefHoldEndNanos = context.getNanos() + RELIEF_HOLD_NANOS;
             LOG.info("Transferring {} shards at a load of {} requests/s", newTransfers.size(), load);
         }
-        sparePeriodCount = owners.getUtilization() < MAX_UTILIZATION_FOR_RETURN ? sparePeriodCount + 1 : 0;
+        state.setIsSaturated(isSaturated || context.getNanos() < reliefHoldEndNanos);
+        boolean hasSpareCapacity = !state.getIsSaturated() && owners.getUtilization() < MAX_UTILIZATION_FOR_RETURN;
+        sparePeriodCount = hasSpareCapacity ? sparePeriodCount + 1 : 0;
         if (sparePeriodCount >= SPARE_PERIODS_BEFORE_RETURN) removeCostlyTransfer(state);
         membership.publishState(state.build());
+    }
+
+    private void sampleSaturation() {
+        contrarySampleCount = owners.isAnySaturated() == isSaturated ? 0 : contrarySampleCount + 1;
+        if (contrarySampleCount < PERIODS_BEFORE_SATURATION_CHANGE) return;
+        isSaturated = !isSaturated;
+        contrarySampleCount = 0;
     }
 
     /** Each change is a new view for all brokers, so small ones are not published. */
@@ -160,18 +191,14 @@ final class LoadBalancer {
         return peer.state().getClaimedGroup() == membership.getState().getClaimedGroup();
     }
 
-    private List<ShardTransfer> planTransfers(long[] loadsByShard, long load) {
-        if (load < (long) MIN_TRANSFERRING_LOAD * context.options.loadResolution()) return List.of();
-        boolean isSaturated = owners.getUtilization() >= SATURATED_UTILIZATION;
+    private List<ShardTransfer> planTransfers(long[] loadsByShard) {
+        boolean isBusy = isSaturated || owners.getUtilization() >= SATURATED_UTILIZATION;
         List<Peer> peers = PreferredZones.selectPeers(membership.getPlacement().candidates).stream()
-                .filter(peer -> isSaturated || hasSameClaim(peer))
+                .filter(peer -> isBusy || hasSameClaim(peer))
                 .toList();
         int threadCount = owners.getCount();
         if (peers.stream().anyMatch(peer -> peer.state().getOwnerThreadCount() != threadCount)) {
-            return planTransfers(
-                    loadsByShard,
-                    peers,
-                    peer -> peer.state().getThreadLoadsList().stream().reduce(0, Integer::sum));
+            return planTransfers(loadsByShard, peers, LoadBalancer::sumThreadLoads);
         }
         List<ShardTransfer> transfers = new ArrayList<>();
         for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
@@ -191,11 +218,7 @@ final class LoadBalancer {
             long[] loadsByShard, List<Peer> peers, ToIntFunction<Peer> publishedLoad) {
         int resolution = context.options.loadResolution();
         long load = Arrays.stream(loadsByShard).sum();
-        List<Peer> ranking = peers.stream()
-                .sorted(Comparator.<Peer>comparingDouble(
-                                peer -> (double) publishedLoad.applyAsInt(peer) / peer.getCapacity())
-                        .reversed())
-                .toList();
+        List<Peer> ranking = rankPeers(peers, publishedLoad);
         // All loads below are scaled to this broker's capacity.
         double capacity = membership.getState().getCapacity();
         double meanLoad = capacity
@@ -203,9 +226,8 @@ final class LoadBalancer {
                 / ranking.stream().mapToLong(Peer::getCapacity).sum();
         int rank = ranking.stream().map(Peer::getIncarnation).toList().indexOf(membership.getIncarnation());
         if (load <= MAX_LOAD_FACTOR * meanLoad || rank < 0 || rank >= ranking.size() / 2) return List.of();
-        Peer target = ranking.get(ranking.size() - 1 - rank);
-        if (target.state().getWithheldStepCount() > 0 || changeNanosByIncarnation.containsKey(target.getIncarnation()))
-            return List.of();
+        Peer target = findTarget(ranking, rank);
+        if (target == null) return List.of();
 
         // The target's true load may be this high. Counting on less could pass a shard back and forth forever.
         double targetFactor = capacity / target.getCapacity();
@@ -231,13 +253,72 @@ final class LoadBalancer {
             shards.remove(shard);
             remainingLoad -= loadsByShard[shard];
             targetLoad += targetFactor * loadsByShard[shard];
-            transfers.add(ShardTransfer.newBuilder()
-                    .setShard(shard)
-                    .setTargetNameHash(RendezvousHash.hashName(target.member().name()))
-                    .setViewVersion(membership.getView().version())
-                    .build());
+            transfers.add(createTransfer(shard, target));
         }
         return transfers;
+    }
+
+    /** Selects the busiest shards within a part of {@code load}. A shard with more load would only saturate its target. */
+    private List<ShardTransfer> planRelief(long[] loadsByShard, long load) {
+        List<Peer> ranking = rankPeers(
+                PreferredZones.selectPeers(membership.getPlacement().candidates), LoadBalancer::sumThreadLoads);
+        int rank = ranking.stream()
+                .filter(peer -> peer.state().getIsSaturated())
+                .map(Peer::getIncarnation)
+                .toList()
+                .indexOf(membership.getIncarnation());
+        Peer target = rank < 0 ? null : findTarget(ranking, rank);
+        if (target == null) return List.of();
+        List<Integer> shards = IntStream.range(0, loadsByShard.length)
+                .filter(shard -> shard != Context.CATALOG_SHARD && loadsByShard[shard] > 0)
+                .filter(membership::isAssignedHere)
+                .boxed()
+                .sorted(Comparator.comparingLong(shard -> -loadsByShard[shard]))
+                .toList();
+        // A transfer beyond the limit would return an earlier one's shard to this broker.
+        int maxCount = MAX_TRANSFERS - membership.getState().getTransfersCount();
+        List<ShardTransfer> transfers = new ArrayList<>();
+        long remainingLoad = load / RELIEF_LOAD_DIVISOR;
+        for (int shard : shards) {
+            if (transfers.size() >= maxCount || 2 * remainingLoad < load / RELIEF_LOAD_DIVISOR) break;
+            if (loadsByShard[shard] > remainingLoad) continue;
+            remainingLoad -= loadsByShard[shard];
+            transfers.add(createTransfer(shard, target));
+        }
+        return transfers;
+    }
+
+    /** Returns the peers by descending load per unit of capacity. */
+    private static List<Peer> rankPeers(List<Peer> peers, ToIntFunction<Peer> publishedLoad) {
+        return peers.stream()
+                .sorted(Comparator.<Peer>comparingDouble(
+                                peer -> (double) publishedLoad.applyAsInt(peer) / peer.getCapacity())
+                        .reversed())
+                .toList();
+    }
+
+    private static int sumThreadLoads(Peer peer) {
+        return peer.state().getThreadLoadsList().stream().reduce(0, Integer::sum);
+    }
+
+    /** Returns the unsaturated peer at index {@code rank} from the end of {@code ranking}, or null if it cannot take shards now. */
+    private @Nullable Peer findTarget(List<Peer> ranking, int rank) {
+        return Lists.reverse(ranking).stream()
+                .filter(peer -> !peer.state().getIsSaturated())
+                .skip(rank)
+                .findFirst()
+                .filter(peer -> peer.getIncarnation() != membership.getIncarnation()
+                        && peer.state().getWithheldStepCount() == 0
+                        && !changeNanosByIncarnation.containsKey(peer.getIncarnation()))
+                .orElse(null);
+    }
+
+    private ShardTransfer createTransfer(int shard, Peer target) {
+        return ShardTransfer.newBuilder()
+                .setShard(shard)
+                .setTargetNameHash(RendezvousHash.hashName(target.member().name()))
+                .setViewVersion(membership.getView().version())
+                .build();
     }
 
     /** Beyond {@link #MAX_TRANSFERS}, the shards of the oldest return to the owners that their hashes select. */

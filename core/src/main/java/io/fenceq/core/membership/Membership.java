@@ -40,6 +40,9 @@ public final class Membership {
         /** Returns whether an owner has shards that it has not opened yet. */
         boolean isAnyLoading();
 
+        /** Returns whether an owner currently gets more enqueues than it can start. */
+        boolean isAnySaturated();
+
         /** Returns the share of a core that the busiest owner has recently used. */
         double getUtilization();
 
@@ -156,6 +159,10 @@ public final class Membership {
 
     boolean isLoadingShards() {
         return owners.isAnyLoading();
+    }
+
+    boolean isSaturated() {
+        return owners.isAnySaturated();
     }
 
     boolean hasReachedAllStoreGroups() {

@@ -23,8 +23,14 @@ final class Participation {
     /** Longer than at a stop, because the new broker's compiler has to keep up with its load. */
     private static final long JOIN_STEP_INTERVAL_NANOS = 300 * MILLISECOND;
 
-    /** A step waits this long for the shards of the previous one, so a cold or saturated broker joins more slowly. */
+    /** A step waits this long for the shards of the previous one, so a cold broker joins more slowly. */
     private static final long MAX_JOIN_STEP_INTERVAL_NANOS = 2_000 * MILLISECOND;
+
+    /** The total time for which a join waits while this broker is saturated. It bounds the time until readiness in an overload. */
+    static final long MAX_SATURATED_JOIN_TIME_NANOS = 30_000 * MILLISECOND;
+
+    /** A shorter saturation may be the backlog of the last step's shards. */
+    private static final int SATURATED_CHECKS_PER_RETURNED_STEP = 4;
 
     private static final long STOP_STEP_INTERVAL_NANOS = 100 * MILLISECOND;
 
@@ -46,6 +52,8 @@ final class Participation {
     private long standbyDeadlineNanos;
     private long storeGroupDeadlineNanos;
     private long joinStepDeadlineNanos;
+    private long saturatedJoinNanos;
+    private int saturatedCheckCount;
     private long requestCountAtLastStep;
     private int withheldStepCount = Placement.STEP_COUNT;
 
@@ -116,6 +124,12 @@ final class Participation {
             stepTimer.scheduleWithin(PEER_CHECK_INTERVAL_NANOS);
             return;
         }
+        if (phase == Phase.JOINING && saturatedJoinNanos < MAX_SATURATED_JOIN_TIME_NANOS && membership.isSaturated()) {
+            waitWhileSaturated();
+            return;
+        }
+        saturatedCheckCount = 0;
+        if (phase != Phase.JOINING) saturatedJoinNanos = 0;
         int stepCount = computeStepsPerInterval();
         if (phase == Phase.STOPPING) {
             // The published loads are up to a second old.
@@ -130,6 +144,21 @@ final class Participation {
             if (withheldStepCount > 0) stepTimer.scheduleWithin(JOIN_STEP_INTERVAL_NANOS);
         }
         membership.publishWithheldSteps(withheldStepCount);
+    }
+
+    /** Waiting alone would let the backlog grow, so a step is returned unless another broker is saturated too. */
+    private void waitWhileSaturated() {
+        saturatedJoinNanos += JOIN_STEP_INTERVAL_NANOS;
+        stepTimer.scheduleWithin(JOIN_STEP_INTERVAL_NANOS);
+        if (++saturatedCheckCount % SATURATED_CHECKS_PER_RETURNED_STEP != 0 || !canOthersTakeShards()) return;
+        withheldStepCount = Math.min(Placement.STEP_COUNT - 1, withheldStepCount + 1);
+        membership.publishWithheldSteps(withheldStepCount);
+    }
+
+    private boolean canOthersTakeShards() {
+        return membership.getPlacement().candidates.stream()
+                .noneMatch(peer -> peer.getIncarnation() != membership.getIncarnation()
+                        && peer.state().getIsSaturated());
     }
 
     private int computeStepsPerInterval() {

@@ -93,15 +93,20 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
             call.answer(ShardResponse.newBuilder().setResponse(limit.createRefusal()));
             return;
         }
-        admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, 1);
-        owner.admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, 1);
-        call.shardListener = this;
+        countCall(call, 1);
         if (shard != null && shard.isOpen()) {
             RequestOperations.startRequest(shard, call);
         } else {
             heldRequests.add(call);
             holdTimer.scheduleWithin(MAX_HOLD_TIME_NANOS);
         }
+    }
+
+    /** {@code sign} is 1 to count {@code call} as pending until its answer, and -1 to undo that. */
+    private void countCall(ShardCall call, int sign) {
+        admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, sign);
+        owner.admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, sign);
+        call.shardListener = sign > 0 ? this : null;
     }
 
     @Override
@@ -157,7 +162,13 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
         holdTimer.cancel();
         if (id == Context.CATALOG_SHARD && isOpen()) owner.catalogWatches.onCatalogOpened(openedShard);
         for (ShardCall held; (held = heldRequests.poll()) != null; ) {
-            RequestOperations.startRequest(openedShard, held);
+            if (isOpen() && held.isEnqueue()) {
+                // Started at once, the held enqueues of all shards would exceed the admission window many times.
+                countCall(held, -1);
+                handleCall(held);
+            } else {
+                RequestOperations.startRequest(openedShard, held);
+            }
         }
     }
 

@@ -138,7 +138,8 @@ public final class Owner {
                 appliedView.version(),
                 shardsById.size(),
                 ownedShardCount,
-                pendingHandOvers.isEmpty() && ownedShardCount == shardsById.size());
+                pendingHandOvers.isEmpty() && ownedShardCount == shardsById.size(),
+                admissionControl.isSaturated());
     }
 
     public void describeShards(DescribeOwner query, Consumer<OwnerReport> callback) {

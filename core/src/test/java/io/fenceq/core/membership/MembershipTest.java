@@ -92,6 +92,11 @@ class MembershipTest {
                     }
 
                     @Override
+                    public boolean isAnySaturated() {
+                        return false;
+                    }
+
+                    @Override
                     public boolean isAnyStalled() {
                         return false;
                     }

@@ -1,0 +1,185 @@
+package io.fenceq.core.membership;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.environment.BrokerOptions;
+import io.fenceq.core.environment.ManualClock;
+import io.fenceq.core.metrics.CoreMetrics;
+import io.fenceq.store.Member;
+import io.fenceq.store.Store;
+import io.fenceq.store.memory.InMemoryCluster;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real placement around brokers that serve a fixed number of requests per second, and queue the rest. */
+class SaturatedBrokerTest {
+    private static final int SHARD_COUNT = 128;
+    private static final int REQUESTS_PER_SECOND = 150_000;
+    private static final int STEP_MILLIS = 50;
+    private static final int STEPS_PER_SECOND = 1_000 / STEP_MILLIS;
+
+    private final InMemoryCluster cluster = new InMemoryCluster(SHARD_COUNT);
+    private final ArrayDeque<Runnable> storeCallbacks = new ArrayDeque<>();
+    private final ManualClock clock = new ManualClock();
+    private final List<Broker> brokers = new ArrayList<>();
+    private final double[] demandsByShard = new double[SHARD_COUNT];
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void joinsOnlyAsFastAsItKeepsUp(int seed) {
+        startCluster(seed, 90_000, 90_000);
+        Broker joining = addBroker(seed, 90_000 / 5);
+        runSeconds(20);
+        assertFalse(joining.membership.isActive());
+        assertTrue(joining.maxWaitSeconds < 1, "maxWaitSeconds=" + joining.maxWaitSeconds);
+
+        joining.capacity = 90_000;
+        runSeconds(6);
+        assertTrue(joining.membership.isActive());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void finishesItsJoinInALastingOverload(int seed) {
+        startCluster(seed, 30_000, 30_000);
+        Broker joining = addBroker(seed, 1_000);
+        runSeconds((int) (Participation.MAX_SATURATED_JOIN_TIME_NANOS / MILLISECOND / 1_000) + 7);
+        assertTrue(joining.membership.isActive());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void givesShardsAwayUntilItKeepsUpAndGetsNone(int seed) {
+        startCluster(seed, 90_000, 90_000, 90_000);
+        Broker slow = brokers.get(0);
+        slow.capacity = 0.75 * slow.getDemand();
+        runSeconds(3);
+        for (int second = 0; second < 55; second++) {
+            List<Integer> shards = slow.listShards();
+            runSeconds(1);
+            assertTrue(shards.containsAll(slow.listShards()), "a shard arrived in second " + second);
+        }
+        for (Broker broker : brokers) assertEquals(0, broker.backlog);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void keepsItsShardsWhileAllAreSaturated(int seed) {
+        startCluster(seed, 90_000, 90_000, 90_000);
+        List<List<Integer>> shards = brokers.stream().map(Broker::listShards).toList();
+        for (Broker broker : brokers) broker.capacity = 15_000 + 10_000 * brokers.indexOf(broker);
+        runSeconds(20);
+        assertEquals(shards, brokers.stream().map(Broker::listShards).toList());
+    }
+
+    private void startCluster(int seed, double... capacities) {
+        var random = new SplittableRandom(seed);
+        for (int shard = 1; shard < SHARD_COUNT; shard++)
+            demandsByShard[shard] = random.nextDouble(0.2, 1.8) * REQUESTS_PER_SECOND / SHARD_COUNT;
+        for (double capacity : capacities) addBroker(seed, capacity);
+        runSeconds(30);
+    }
+
+    private Broker addBroker(int seed, double capacity) {
+        var broker = new Broker("broker-" + seed + "-" + brokers.size(), brokers.size() + 1, capacity);
+        brokers.add(broker);
+        return broker;
+    }
+
+    private void runSeconds(int seconds) {
+        for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
+            clock.advanceNanos(STEP_MILLIS * MILLISECOND);
+            for (Broker broker : brokers) {
+                while (!storeCallbacks.isEmpty()) storeCallbacks.remove().run();
+                broker.context.timers.runDueTimers();
+                broker.serveRequests();
+            }
+        }
+    }
+
+    private final class Broker implements Membership.LocalOwners {
+        final Context context;
+        final Membership membership;
+        /** In requests per second. */
+        double capacity;
+
+        double backlog;
+        double maxWaitSeconds;
+
+        Broker(String name, long incarnation, double capacity) {
+            this.capacity = capacity;
+            Store store = cluster.connect(storeCallbacks::add);
+            context = new Context(
+                    name,
+                    store.getLayout(),
+                    BrokerOptions.getDefaults(),
+                    clock,
+                    new SplittableRandom(incarnation),
+                    new CoreMetrics());
+            membership = new Membership(
+                    context, store, new Member(name, incarnation, "", "", false), BrokerLocation.UNKNOWN, this);
+        }
+
+        List<Integer> listShards() {
+            return IntStream.range(0, SHARD_COUNT)
+                    .filter(membership::isAssignedHere)
+                    .boxed()
+                    .toList();
+        }
+
+        double getDemand() {
+            return listShards().stream()
+                    .mapToDouble(shard -> demandsByShard[shard])
+                    .sum();
+        }
+
+        /** Throttled clients send no more than is served, so the recorded load hides the demand. */
+        void serveRequests() {
+            double demand = getDemand();
+            backlog = Math.max(0, backlog + (demand - capacity) / STEPS_PER_SECOND);
+            maxWaitSeconds = Math.max(maxWaitSeconds, backlog / capacity);
+            double servedShare = backlog > 0 ? capacity / demand : 1;
+            for (int shard : listShards())
+                membership.recordRequests(shard, (int) (servedShare * demandsByShard[shard] / STEPS_PER_SECOND));
+        }
+
+        @Override
+        public boolean isAnySaturated() {
+            return backlog > capacity / STEPS_PER_SECOND;
+        }
+
+        @Override
+        public double getUtilization() {
+            return 0.5;
+        }
+
+        @Override
+        public int getCount() {
+            return 1;
+        }
+
+        @Override
+        public boolean isAnyStalled() {
+            return false;
+        }
+
+        @Override
+        public boolean isAnyLoading() {
+            return false;
+        }
+
+        @Override
+        public boolean hasLinkFrom(long incarnation) {
+            return true;
+        }
+    }
+}

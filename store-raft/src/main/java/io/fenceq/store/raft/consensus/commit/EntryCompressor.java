@@ -32,8 +32,8 @@ final class EntryCompressor implements RecordVisitor {
     /** Records with more layouts have little in common. */
     private static final int MAX_LAYOUT_COUNT = 1 << 12;
 
-    /** An entry that shrinks by less than one in this many bytes is not worth its expansion. */
-    private static final int MIN_SAVING_DIVISOR = 8;
+    /** An entry that shrinks by less than one in this many bytes is not worth its compression and expansions. */
+    private static final int MIN_SAVING_DIVISOR = 4;
 
     /** The type of the bytes between the records that the state machine finds. */
     private static final int GAP_TYPE = -1;

@@ -1,10 +1,11 @@
 package io.fenceq.store.raft.consensus.commit;
 
+import com.google.common.primitives.Longs;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The minimum time between two log entries. It is short for latency, and grows with a throughput at which CPU is the limit.
- * See journal/commit-path.md and journal/log-encoding.md.
+ * The minimum time between two log entries. It is short for latency, and grows with the throughput, so that the fixed cost of
+ * an entry stays in proportion to its content. See journal/entry-cost.md.
  */
 final class EntryInterval {
     static final long SHORT_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -13,7 +14,9 @@ final class EntryInterval {
 
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Above this throughput, the interval starts at {@link #LONG_NANOS} and is proportional to it. */
+    /** The interval is proportional to the node's throughput, and is {@link #LONG_NANOS} at this one. */
+    private static final double BYTES_PER_NANOSECOND_AT_LONG_INTERVAL = 0.032;
+
     private static final double HIGH_BYTES_PER_NANOSECOND = 0.064;
 
     private final int groupCount;
@@ -44,7 +47,7 @@ final class EntryInterval {
             periodStartNanos = nowNanos;
             periodBytes = 0;
         }
-        if (!isThroughputHigh()) return shortNanos;
-        return Math.min(MAX_NANOS, Math.round(LONG_NANOS * bytesPerNanosecond / HIGH_BYTES_PER_NANOSECOND));
+        long intervalNanos = Math.round(LONG_NANOS * bytesPerNanosecond / BYTES_PER_NANOSECOND_AT_LONG_INTERVAL);
+        return Longs.constrainToRange(intervalNanos, shortNanos, MAX_NANOS);
     }
 }

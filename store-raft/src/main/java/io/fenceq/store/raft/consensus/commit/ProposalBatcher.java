@@ -4,6 +4,8 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.google.common.util.concurrent.Runnables;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
@@ -27,7 +29,7 @@ import java.util.function.Consumer;
  * an fsync and several thread wake-ups on every replica, whatever its size. See journal/commit-path.md.
  *
  * <p>An entry is a type byte and, for {@link #COMMANDS_ENTRY}, a sequence of length-prefixed commands. At a high
- * throughput, at which the disk is the limit, {@link EntryCompressor} compresses it.
+ * throughput, at which the disk is the limit, {@link EntryCompressor} compresses it if that saves enough.
  */
 public final class ProposalBatcher<R> {
     public static final byte COMMANDS_ENTRY = 1;
@@ -55,6 +57,7 @@ public final class ProposalBatcher<R> {
     private final Consumer<Task> appender;
     private final Queue<Proposal<R>> waitingProposals = new ArrayDeque<>();
     private final EntryInterval interval;
+    private final CompressionBackoff compressionBackoff = new CompressionBackoff();
     private final ReplicatedStateMachine<R> stateMachine;
 
     /** At a high throughput the event loop is a group's limit, and compression would be a quarter of its work. The thread ends when it is idle. */
@@ -63,7 +66,7 @@ public final class ProposalBatcher<R> {
 
     private int encodingCount;
     private boolean isAppendQueued;
-    private boolean isTimerRunning;
+    private volatile boolean isTimerRunning;
     private long waitingBytes;
     private int entriesInFlight;
     private volatile long bytesInFlight;
@@ -81,7 +84,19 @@ public final class ProposalBatcher<R> {
         interval = new EntryInterval(context.options().groupCount(), System.nanoTime());
     }
 
-    public void addProposal(ByteBuffer command, ProposalCallback<R> callback) {
+    /** May be called on any thread. It does not wake an event loop whose timer will start the next entry anyway. */
+    public void submitProposal(ByteBuffer command, ProposalCallback<R> callback) {
+        if (context.eventLoop().inEventLoop()) {
+            addProposal(command, callback);
+            return;
+        }
+        GroupContext.tryExecute(
+                ((AbstractEventExecutor) context.eventLoop())::lazyExecute, () -> addProposal(command, callback));
+        // The flag is read after the task is queued, so a timer that is still running will find the task.
+        if (!isTimerRunning) context.runLater(Runnables.doNothing());
+    }
+
+    private void addProposal(ByteBuffer command, ProposalCallback<R> callback) {
         if (!leadership.isLeader() || waitingBytes + command.remaining() > MAX_WAITING_BYTES) {
             ProposalFailure failure = leadership.isLeader() ? ProposalFailure.OVERLOADED : ProposalFailure.NOT_LEADER;
             context.runLater(() -> callback.onFailed(failure));
@@ -161,7 +176,7 @@ public final class ProposalBatcher<R> {
         long nowNanos = System.nanoTime();
         nextEntryNanos = nowNanos + interval.recordEntry(entryBytes, nowNanos);
         boolean shouldCompress = entryBytes <= MAX_COMPRESSED_BYTES
-                && (interval.isThroughputHigh() || context.tuning().compressesAlways());
+                && (context.tuning().compressesAlways() || (interval.isThroughputHigh() && compressionBackoff.acquireAttempt()));
         long term = leadership.getTerm();
         if (!shouldCompress && encodingCount == 0) {
             appender.accept(new Task(encodeEntry(batch, /* shouldCompress= */ false), batch, term));
@@ -171,10 +186,11 @@ public final class ProposalBatcher<R> {
         encodingCount++;
         encoderThread.execute(() -> {
             try {
-                Task task = new Task(encodeEntry(batch, shouldCompress), batch, term);
+                ByteBuffer entry = encodeEntry(batch, shouldCompress);
                 context.runLater(() -> {
                     encodingCount--;
-                    appender.accept(task);
+                    if (shouldCompress) compressionBackoff.recordAttempt(entry.get(0) == COMPRESSED_ENTRY);
+                    appender.accept(new Task(entry, batch, term));
                 });
             } catch (RuntimeException | Error e) {
                 context.onFatalError().accept(e);

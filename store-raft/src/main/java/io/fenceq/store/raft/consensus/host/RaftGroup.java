@@ -72,7 +72,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
 
-    private static final int MAX_INLINE_APPLY_BYTES = 48 << 10;
+    private static final int MAX_INLINE_APPLY_BYTES = 384 << 10;
 
     private record Running(
             RaftNode node,
@@ -387,7 +387,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
             throw new IllegalArgumentException(
                     "command of " + command.remaining() + " bytes exceeds " + MAX_COMMAND_BYTES);
         }
-        context.runOnEventLoop(() -> batcher.addProposal(command, callback));
+        batcher.submitProposal(command, callback);
     }
 
     @Override

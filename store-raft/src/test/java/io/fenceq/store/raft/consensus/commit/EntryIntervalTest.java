@@ -11,9 +11,9 @@ class EntryIntervalTest {
 
     @Test
     void isLongOnlyWhileThroughputIsHigh() {
-        assertEquals(EntryInterval.SHORT_NANOS, recordEntries(1_000, 40_000));
+        assertEquals(EntryInterval.SHORT_NANOS, recordEntries(1_000, 6_000));
         assertEquals(EntryInterval.SHORT_NANOS, recordEntries(1, 1 << 20));
-        assertEquals(EntryInterval.LONG_NANOS * 5 / 4, recordEntries(1_000, 80_000));
+        assertEquals(EntryInterval.LONG_NANOS * 5 / 4, recordEntries(1_000, 40_000));
         nowNanos += TimeUnit.SECONDS.toNanos(1);
         assertEquals(EntryInterval.SHORT_NANOS, recordEntries(1, 100_000));
     }
@@ -26,10 +26,10 @@ class EntryIntervalTest {
 
     @Test
     void growsWithTheThroughputOfAllGroupsUpToALimit() {
-        assertEquals(2 * EntryInterval.LONG_NANOS, recordEntries(1_000, 128_000));
+        assertEquals(2 * EntryInterval.LONG_NANOS, recordEntries(1_000, 64_000));
         assertEquals(EntryInterval.MAX_NANOS, recordEntries(1_000, 1_000_000));
         long periodNanos = TimeUnit.SECONDS.toNanos(1);
-        assertEquals(3 * EntryInterval.LONG_NANOS, new EntryInterval(3, 0).recordEntry(64_000_000, periodNanos));
+        assertEquals(3 * EntryInterval.LONG_NANOS, new EntryInterval(3, 0).recordEntry(32_000_000, periodNanos));
     }
 
     /** Records one entry per millisecond, and returns the interval after the last. */

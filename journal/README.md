@@ -70,6 +70,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Scale](scale.md) | Hundreds of brokers, and several replica sets |
 | [Namespaces and links on demand](namespaces.md) | Frames per task that do not grow with the cluster |
 | [Where a failover's time goes at peak load](failover-under-load.md) | Compilation, group look-ups and reconnections |
+| [A machine's return](gentle-return.md) | Joins, catch-ups and transfers that wait for their receiver |
 | [Warm-up](warm-up.md) | A cold JVM that takes shards under load |
 | [The nodes' garbage collector](jvm-options.md) | Collector pauses |
 | [Authentication and authorization](security.md) | TLS and tokens |
@@ -87,6 +88,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Row storage in the built-in store](row-storage.md) | Rows in RocksDB |
 | [Young rows](young-rows.md) | Cancelling short-lived rows in the store, compared with journal rows |
 | [The log's encoding and entry interval](log-encoding.md) | Differences between mutations instead of LZ4, and fewer entries under load |
+| [What a log entry costs](entry-cost.md) | An interval in proportion to the throughput, and compression only where it pays |
 | [The store at 600,000 tasks/s](store-throughput.md) | Columns in the log, no young rows, and two more threads for a leader |
 | [The store's CPU and bytes per task](store-cost.md) | Cache misses, compression of the log, and a design for the archive |
 | [The archive's CPU and bytes per task](archive-cost.md) | Leaves in columns, direct I/O, and fewer merges |

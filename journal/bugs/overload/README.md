@@ -28,3 +28,4 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Waiting feed readers exhausted the heap](feed-readers-exhaust-heap.md)
 - [Waiting polls could get completions refused](polls-refuse-completions.md)
+- [A machine's return delayed tasks for longer than its failure](return-worse-than-failure.md)

@@ -5,13 +5,13 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.common.util.concurrent.Runnables;
-import io.netty.util.concurrent.AbstractEventExecutor;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
 import io.fenceq.store.raft.consensus.common.Threads;
 import io.fenceq.store.raft.consensus.election.Leadership;
 import io.fenceq.store.raft.consensus.node.GroupContext;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -176,7 +176,8 @@ public final class ProposalBatcher<R> {
         long nowNanos = System.nanoTime();
         nextEntryNanos = nowNanos + interval.recordEntry(entryBytes, nowNanos);
         boolean shouldCompress = entryBytes <= MAX_COMPRESSED_BYTES
-                && (context.tuning().compressesAlways() || (interval.isThroughputHigh() && compressionBackoff.acquireAttempt()));
+                && (context.tuning().compressesAlways()
+                        || (interval.isThroughputHigh() && compressionBackoff.acquireAttempt()));
         long term = leadership.getTerm();
         if (!shouldCompress && encodingCount == 0) {
             appender.accept(new Task(encodeEntry(batch, /* shouldCompress= */ false), batch, term));

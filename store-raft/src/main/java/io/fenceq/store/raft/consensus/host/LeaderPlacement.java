@@ -12,7 +12,6 @@ import io.fenceq.store.raft.consensus.network.PeerNetwork;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
 import io.fenceq.store.raft.consensus.storage.GroupStorage;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,8 +35,6 @@ final class LeaderPlacement {
     /** A group that has just started waits less, so that its leader is in place before the load arrives. */
     private static final int UPTIME_TICKS_PER_STABLE_TICK = 4;
 
-    private static final int MAX_ROUND_TRIP_TICKS = 500 / Ticks.TICK_MILLIS;
-
     private final GroupContext context;
     private final NodeImpl node;
     private final GroupStorage storage;
@@ -45,9 +42,7 @@ final class LeaderPlacement {
     private final PeerNetwork network;
     private final Leadership leadership;
 
-    /** This replica's durable progress at the last ticks, newest first. */
-    private final List<Position> recentProgress =
-            new ArrayList<>(Collections.nCopies(MAX_ROUND_TRIP_TICKS + 1, Positions.ZERO));
+    private final RecentProgress recentProgress = new RecentProgress();
 
     private final Map<String, Long> stableTicksByCandidate = new HashMap<>();
     private Position followerProgressToReach = Positions.ZERO;
@@ -65,16 +60,15 @@ final class LeaderPlacement {
         this.leadership = leadership;
     }
 
-    /** {@code priority} is this replica's, and {@code slowNodeName} is empty if no replica is slow. */
-    void onTick(int priority, String slowNodeName) {
+    /** {@code priority} and {@code appliedIndex} are this replica's, and {@code slowNodeName} is empty if no replica is slow. */
+    void onTick(int priority, long appliedIndex, String slowNodeName) {
         tickCount++;
         List<String> members = storage.createStatus().getMembersList();
 
         yieldToHigherPriority(members, priority, slowNodeName);
         if (slowNodeName.equals(context.getNodeName())) yieldAsSlowNode();
         yieldIfDiskIsStalled();
-        Collections.rotate(recentProgress, 1);
-        recentProgress.set(0, storage.getDurableProgress());
+        recentProgress.recordTick(storage.getDurableProgress(), appliedIndex);
     }
 
     private void yieldToHigherPriority(List<String> members, int priority, String slowNodeName) {
@@ -126,13 +120,13 @@ final class LeaderPlacement {
         }
     }
 
-    /** Returns whether the log of {@code peerName} is at most a tick and a round trip behind, and no catch-up fills its link or disk. */
+    /** Returns whether {@code peerName} keeps up with this group, and no catch-up fills its link or disk. */
     private boolean isCaughtUp(String peerName) {
         Peer peer = network.findPeer(peerName);
-        int roundTripTicks = Math.min(poller.getRoundTripTicks(peerName), MAX_ROUND_TRIP_TICKS);
         return peer != null
                 && poller.isNodeCaughtUp(peerName)
-                && !Positions.isBefore(peer.getProgress(), recentProgress.get(roundTripTicks));
+                && recentProgress.isPeerKeepingUp(
+                        peer.getProgress(), poller.getAppliedIndex(peerName), poller.getRoundTripTicks(peerName));
     }
 
     /** Starts to transfer leadership to the most advanced follower. Returns false if there is none to transfer to. */

@@ -164,7 +164,8 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                 current.catchUp().onTick(createStatus().build(), poller.getStatuses());
                 catchUpStatus = current.catchUp().getStatus();
                 catchUpLog.recordGroup(context.group(), catchUpStatus.isCaughtUp());
-                current.leaderPlacement().onTick(getLeaderPriority(), slowNodeSource.get());
+                current.leaderPlacement()
+                        .onTick(getLeaderPriority(), current.applier().getAppliedIndex(), slowNodeSource.get());
                 current.memberChanges().onTick(isLeader());
                 saveCommittedEntry();
                 if (isInitializing()) hasSeenAllMembersIntact = recovery.areAllMembersIntact();

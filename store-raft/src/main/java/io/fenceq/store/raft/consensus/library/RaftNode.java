@@ -37,7 +37,10 @@ import io.fenceq.store.raft.consensus.storage.GroupStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -62,6 +65,10 @@ public final class RaftNode implements MemberChanges.Leader {
     private final EventLoopExecutor executor;
     private final NodeImpl node;
     private final ReplicationWindow window = new ReplicationWindow();
+
+    private final Map<String, CatchUpPacer> pacersByPeer = new HashMap<>();
+    /** The pacers whose timer is running. */
+    private final Set<CatchUpPacer> polledPacers = new HashSet<>();
 
     private final List<LibraryQueue> queues = new ArrayList<>();
     private long lastCommitNanos = System.nanoTime();
@@ -165,11 +172,12 @@ public final class RaftNode implements MemberChanges.Leader {
             context.runOnEventLoop(() -> {
                 electionPolicy.recordLeader(context.getNodeName());
                 recordSentEntries(append);
-                network.sendRequest(peerName, request, response -> {
+                Runnable sendAction = () -> network.sendRequest(peerName, request, response -> {
                     window.recordResponse(peerName, byteCount);
                     if (response instanceof AppendEntriesResponse) recordFollowerActivity(peerName);
                     callback.accept(response);
                 });
+                paceRequest(peerName, append, sendAction);
             });
         } else if (request instanceof RequestVoteRequest vote) {
             // The library treats a vote that is never answered like a rejected one.
@@ -181,6 +189,33 @@ public final class RaftNode implements MemberChanges.Leader {
             }
         } else {
             network.sendRequest(peerName, request, callback);
+        }
+    }
+
+    private void paceRequest(String peerName, AppendEntriesRequest request, Runnable sendAction) {
+        long nowNanos = System.nanoTime();
+        CatchUpPacer pacer = pacersByPeer.computeIfAbsent(
+                peerName, name -> new CatchUpPacer(context.options().groupCount(), nowNanos));
+        pacer.recordCommittedIndex(request.getCommittedIndex(), nowNanos);
+        if (request.getEntriesCount() == 0) {
+            sendAction.run();
+            return;
+        }
+        pacer.addRequest(
+                request.getPrevLogIndex() + request.getEntriesCount(),
+                request.getData().size(),
+                sendAction);
+        if (!polledPacers.contains(pacer)) pollPacer(pacer);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+    private void pollPacer(CatchUpPacer pacer) {
+        if (pacer.sendDueRequests(storage.getLog().getAppendedBytes(), System.nanoTime())) {
+            polledPacers.add(pacer);
+            context.eventLoop()
+                    .schedule(() -> pollPacer(pacer), CatchUpPacer.POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+        } else {
+            polledPacers.remove(pacer);
         }
     }
 

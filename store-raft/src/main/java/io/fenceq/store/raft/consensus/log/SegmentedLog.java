@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ public final class SegmentedLog implements LogStorage, Closeable {
     private final RecentEntries recentEntries;
     private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
     private final SegmentPool pool;
+    private final AtomicLong appendedBytes = new AtomicLong();
 
     /** The last segment, once this process has created one. */
     private @Nullable LogSegment writableSegment;
@@ -151,6 +153,11 @@ public final class SegmentedLog implements LogStorage, Closeable {
         return lastId;
     }
 
+    /** Returns the size of all entries that this process has appended. */
+    public long getAppendedBytes() {
+        return appendedBytes.get();
+    }
+
     /** Returns the size of the entries after {@code index}. */
     public long countBytesAfter(long index) {
         long byteCount = 0;
@@ -228,7 +235,9 @@ public final class SegmentedLog implements LogStorage, Closeable {
                 || (segment.getEndOffset() >= segment.getPreallocatedBytes() && pool.hasSpare())) {
             segment = startSegment(firstIndex);
         }
+        int startOffset = segment.getEndOffset();
         segment.appendEntries(entries, writeBuffer);
+        appendedBytes.addAndGet(segment.getEndOffset() - startOffset);
         LogId newLastId = entries.get(entries.size() - 1).getId();
         endListener.recordLastEntry(Positions.of(newLastId.getTerm(), newLastId.getIndex()));
         recentEntries.addEntries(entries);

@@ -59,6 +59,12 @@ public final class StatusPoller {
         return status.getCondition() != Condition.CONDITION_UNSPECIFIED && !status.getIsDiskSlow();
     }
 
+    /** Returns the last index that the peer's state includes, or 0 unless the peer is responsive. */
+    public long getAppliedIndex(String peerName) {
+        GroupStatus status = getRecentStatus(peerName);
+        return Math.max(status.getAppliedIndex(), status.getSnapshotIndex());
+    }
+
     /** Returns 0 unless the peer is responsive. */
     public int getLeaderPriority(String peerName) {
         return getRecentStatus(peerName).getLeaderPriority();

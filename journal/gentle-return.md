@@ -1,0 +1,32 @@
+# A machine's return
+
+## Problem
+
+Near capacity, a return [hurt more than the failure](bugs/overload/return-worse-than-failure.md). A failure cannot wait, but everything in a return is voluntary.
+The rule is now that a voluntary transfer advances only while its receiver keeps up.
+
+## Choices
+
+| Transfer | Before | Now | Cost |
+|---|---|---|---|
+| A broker's join | A step every 300 ms, or after at most 2 s of loading | No step while the broker is saturated, and one step back every 1.2 s | A join into an overload takes up to 30 s longer |
+| Balancing | By requests received | A saturated broker is no target, and gives an eighth of its load to one that is not | No transfer to that broker for 60 s |
+| Held enqueues | All started when their shard opened | They pass admission | |
+| A replica's catch-up | As fast as a window of 16 MiB allowed | 1.5 times the log's rate, and at least 96 MB/s per node | Under a heavy load, the third copy is missing for three times the outage |
+| Leadership | To a replica that had stored the log, and was up to 10 s behind in applying it | It must also apply within 0.4 s | |
+
+**Saturated** means that a regular enqueue has waited for admission for 50 ms, or that the queues with refusals are the majority of the work. Thread utilization had been the sign, but
+saturated threads used at most 65% of a core, because they waited for one. A flood does not count, because it takes only spare capacity.
+
+**The catch-up's limit ends when the group has committed nothing for 250 ms.** That one condition covers an idle group, a second follower that has died, and one whose disk has stalled.
+Requests are delayed, and not responses, because a delayed acknowledgment could outlive the disk that gave it.
+
+## What failed, and what was rejected
+
+- **Only pausing the join.** The broker stayed one step above its capacity, so its backlog kept growing. In `SaturatedBrokerTest`, with a broker at a fifth of its speed for 20 s, the longest wait was 4.3 to 7.8 s
+  on five seeds. With steps back it is under 1 s.
+- **Making a join wait for the survivors too.** Each step relieves them, so that would prolong their overload. They only stop a step back.
+- **Withholding steps for any saturated broker.** Those shards go to all others by hash, also to saturated ones, and the broker would not be ready.
+- **Counting a saturated broker's capacity as smaller.** A single hot shard would then travel from broker to broker, and saturate each.
+
+The copy of a checkpoint, which follows an outage longer than the retained log, still has no rate limit.

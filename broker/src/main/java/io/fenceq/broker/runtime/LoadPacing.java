@@ -13,7 +13,13 @@ final class LoadPacing {
     static final long MAX_INTERVAL_NANOS = 4_000_000;
 
     /** Up to this rate, the interval is 0. */
-    private static final double UNPACED_REQUESTS_PER_SECOND = 30_000;
+    private static final double UNPACED_REQUESTS_PER_SECOND = 24_000;
+
+    /** From this rate on, the interval is at least half of its maximum, and an iteration has 80 requests. */
+    private static final double HALF_PACED_REQUESTS_PER_SECOND = 40_000;
+
+    /** From this rate on, the interval rises further. */
+    private static final double HIGH_REQUESTS_PER_SECOND = 120_000;
 
     private static final double FULLY_PACED_REQUESTS_PER_SECOND = 210_000;
 
@@ -44,8 +50,10 @@ final class LoadPacing {
         if (elapsedNanos >= 0 && elapsedNanos < PERIOD_NANOS) return intervalNanos;
         double requestsPerSecond = 1e9 * (double) (requestCount - periodStartCount) / (double) elapsedNanos;
         long usedCpuNanos = cpuNanos.getAsLong() - periodStartCpuNanos;
-        double rateFraction =
-                computeFraction(requestsPerSecond, UNPACED_REQUESTS_PER_SECOND, FULLY_PACED_REQUESTS_PER_SECOND);
+        double rateFraction = (computeFraction(
+                                requestsPerSecond, UNPACED_REQUESTS_PER_SECOND, HALF_PACED_REQUESTS_PER_SECOND)
+                        + computeFraction(requestsPerSecond, HIGH_REQUESTS_PER_SECOND, FULLY_PACED_REQUESTS_PER_SECOND))
+                / 2;
         double queueingFraction = computeFraction(
                         (double) queueingNanos.getAsLong(),
                         UNPACED_QUEUEING_NANOS,

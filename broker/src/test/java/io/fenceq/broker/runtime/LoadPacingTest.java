@@ -18,6 +18,16 @@ class LoadPacingTest {
         assertEquals((long) (1e6 * expectedMillis), pacing.updateInterval(PERIOD_NANOS, 0));
     }
 
+    @ParameterizedTest
+    @CsvSource({"24000, 0", "32000, 1", "40000, 2", "75000, 2", "165000, 3"})
+    void reachesHalfOfItsMaximumSoonAfterTheUnpacedRate(long requestsPerSecond, long expectedMillis) {
+        var pacing = new LoadPacing(() -> 0, () -> 0);
+
+        assertEquals(
+                1_000_000 * expectedMillis,
+                pacing.updateInterval(PERIOD_NANOS, requestsPerSecond * PERIOD_NANOS / 1_000_000_000));
+    }
+
     @Test
     void followsTheRateOfTheLastPeriod() {
         var pacing = new LoadPacing(() -> 0, () -> 0);

@@ -34,6 +34,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [An owner without message objects](flat-owner.md) | Decoding in place, tables by digest, and one output buffer per commit |
 | [Where the time goes on 12 cores](where-the-time-goes.md) | The main job beside its limit, and what stands in the way |
 | [Chunks that fit the cache](cache-sized-chunks.md) | Large batches at the owner, and what the compiler inlines |
+| [Cold shards and partitions](cold-shards.md) | What a task costs its owner and the store with 500,000 queues |
 | [Deciding an enqueue without a read](key-filter.md) | Filters of task keys and ordering keys at the owner |
 | [Releasing a commit's results](commit-release.md) | One copy per run of responses |
 | [One row for a young task](combined-rows.md) | Combined rows, compared with journal rows |

@@ -9,10 +9,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive responses in one commit's output that share their gateway and listeners. It replaces their calls, so that the
+ * Consecutive responses of one commit that share their gateway and listeners. It replaces their calls, so that the
  * commit releases them with one copy, and reads no object per call. See journal/commit-release.md.
  */
-public final class AnswerRun implements CommitOutput.Recipient {
+public final class AnswerRun extends CommitOutput {
     private final ShardCall.Responder responder;
     private final long tenureEpoch;
     private final long historyId;
@@ -32,9 +32,9 @@ public final class AnswerRun implements CommitOutput.Recipient {
 
     /** Answers {@code call} with what has been written since {@link Tenure#beginOutput}, once that is committed. */
     public static void answerAfterCommit(Tenure tenure, ShardCall call) {
-        if (tenure.findLastRecipient() instanceof AnswerRun run && run.accepts(call)) {
+        if (tenure.findLastCallback() instanceof AnswerRun run && run.accepts(call)) {
             run.addCall(call);
-            tenure.extendLastMessage();
+            tenure.extendOutput(run);
         } else {
             tenure.sendAfterCommit(new AnswerRun(call));
         }
@@ -57,13 +57,15 @@ public final class AnswerRun implements CommitOutput.Recipient {
 
     @Override
     public int preloadMemory() {
-        return totals.receiptCount;
+        return super.preloadMemory()
+                + totals.receiptCount
+                + (shardListener == null ? 0 : shardListener.preloadMemory());
     }
 
     @Override
-    public void onCommitted(byte[] bytes, int offset, int length) {
+    protected void sendMessage(byte[] bytes, int length) {
         notifyListeners(true);
-        responder.sendEncodedResponses(bytes, offset, length);
+        responder.sendEncodedResponses(bytes, 0, length);
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import io.fenceq.core.common.CallTotals;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Receipt;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.ShardResponse.Rejection;
@@ -29,7 +30,7 @@ public final class ShardCall {
     }
 
     /** Holds capacity for calls until they are answered. */
-    public interface Listener {
+    public interface Listener extends Preloadable {
         /** Calls that are not {@code isSuccessful} may not have reached the store. */
         void onAnswered(CallTotals calls, boolean isSuccessful);
     }

@@ -2,6 +2,7 @@ package io.fenceq.core.common;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
@@ -10,7 +11,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 
 /** Limits the number and size of unanswered requests. Enqueues are refused first, so that workers can drain. */
-public final class PendingRequestLimit {
+public final class PendingRequestLimit implements Preloadable {
     private static final int OTHER_REQUEST_FACTOR = 4;
 
     /** Completions, extensions and typical tasks are smaller, and so are limited only by their number. */
@@ -54,6 +55,11 @@ public final class PendingRequestLimit {
                 ? (hasReceipt ? receiptCount < maxReceiptCount : otherCount < OTHER_REQUEST_FACTOR * maxEnqueues)
                         && (otherBytes <= OTHER_REQUEST_FACTOR * maxEnqueueBytes || heapBytes <= SMALL_REQUEST_BYTES)
                 : enqueueCount < maxEnqueues && (enqueueBytes <= maxEnqueueBytes || heapBytes <= SMALL_REQUEST_BYTES);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return enqueueCount + (int) otherBytes;
     }
 
     public void add(Request request) {

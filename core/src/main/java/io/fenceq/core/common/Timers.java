@@ -57,6 +57,10 @@ public final class Timers {
             scheduleBy(clock.getAsLong() + delayNanos);
         }
 
+        public boolean isScheduled() {
+            return deadlineNanos != NEVER;
+        }
+
         public void cancel() {
             if (deadlineNanos != NEVER) scheduled.remove(this);
             deadlineNanos = NEVER;

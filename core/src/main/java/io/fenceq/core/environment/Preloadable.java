@@ -1,5 +1,7 @@
 package io.fenceq.core.environment;
 
+import java.util.List;
+
 /** An object whose memory a {@link Preloader} can load into the processor's cache. */
 public interface Preloadable {
     /**
@@ -9,4 +11,7 @@ public interface Preloadable {
     default int preloadMemory() {
         return 0;
     }
+
+    /** Adds the objects that the next step visits one by one. It reads only what {@link #preloadMemory} has loaded. */
+    default void addChildren(List<Preloadable> children) {}
 }

@@ -1,5 +1,6 @@
 package io.fenceq.core.environment;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
@@ -10,7 +11,9 @@ import java.util.function.ToIntFunction;
  */
 public final class Preloader {
     /** The objects of this many tasks fit the first-level cache. */
-    private static final int CHUNK_SIZE = 32;
+    public static final int CHUNK_SIZE = 32;
+
+    private static final int CACHE_LINE_BYTES = 64;
 
     /** Only keeps the reads alive, so threads may race on it. */
     @SuppressWarnings("UnusedVariable")
@@ -29,6 +32,42 @@ public final class Preloader {
         int sum = 0;
         for (int end = Math.min(index + CHUNK_SIZE, items.size()); index < end; index++)
             sum += reader.applyAsInt(items.get(index));
+        keepReads(sum);
+    }
+
+    /**
+     * Preloads {@code parents} and their children. Each level has its own loop, because a branch that depends on a pending read
+     * keeps the later reads from starting.
+     */
+    public static void preloadWithChildren(Iterable<? extends Preloadable> parents) {
+        int sum = 0;
+        for (Preloadable parent : parents) sum += parent.preloadMemory();
+        List<Preloadable> children = new ArrayList<>(4 * CHUNK_SIZE);
+        for (Preloadable parent : parents) parent.addChildren(children);
+        // Loads the headers, on which the virtual calls of the last loop depend.
+        for (int index = 0; index < children.size(); index++) sum += children.get(index) instanceof Number ? 1 : 0;
+        for (int index = 0; index < children.size(); index++)
+            sum += children.get(index).preloadMemory();
+        keepReads(sum);
+    }
+
+    /** Adds the first chunk of {@code items} to {@code children}. */
+    public static void addFirstChunk(List<? extends Preloadable> items, List<Preloadable> children) {
+        for (int index = 0; index < Math.min(CHUNK_SIZE, items.size()); index++) children.add(items.get(index));
+    }
+
+    /** Reads the length and the first cache lines of {@code bytes}, after which the processor prefetches the others. */
+    public static int preloadBytes(byte[] bytes) {
+        int lastIndex = bytes.length - 1;
+        if (lastIndex < 0) return 0;
+        return bytes[Math.min(lastIndex, CACHE_LINE_BYTES)]
+                + bytes[Math.min(lastIndex, 2 * CACHE_LINE_BYTES)]
+                + bytes[Math.min(lastIndex, 4 * CACHE_LINE_BYTES)]
+                + bytes[Math.min(lastIndex, 6 * CACHE_LINE_BYTES)];
+    }
+
+    /** Keeps the compiler from removing the reads on which {@code sum} depends. */
+    public static void keepReads(int sum) {
         // Almost never true, so that threads do not share a cache line that they write.
         if (sum == Integer.MIN_VALUE) sink = sum;
     }

@@ -189,11 +189,11 @@ public final class RowKeys {
     }
 
     public static byte[] forPartition(long queueId, byte suffix) {
-        return ByteBuffer.allocate(10)
-                .put(PARTITION)
-                .putLong(queueId)
-                .put(suffix)
-                .array();
+        byte[] key = new byte[2 + Long.BYTES];
+        key[0] = PARTITION;
+        BigEndian.putLong(key, 1, queueId);
+        key[1 + Long.BYTES] = suffix;
+        return key;
     }
 
     public static ByteString forDataLoss() {

@@ -5,6 +5,8 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.environment.Preloadable;
+import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.metrics.CoreMetrics.Latency;
 import java.util.ArrayDeque;
@@ -61,14 +63,14 @@ final class RequestPipeline<O, R> {
             Latency latency) {}
 
     /** A shard with operations to send. They are collected when a request leaves, so they batch until then. */
-    abstract static class Source<O, R> {
+    abstract static class Source<O, R> implements Preloadable {
         private boolean isQueued;
 
         /** Adds operations, at least one if it has any, until the request is full. Returns whether more remain. */
         abstract boolean collectOperations(Request<O, R> request);
     }
 
-    interface ResultHandler<R> {
+    interface ResultHandler<R> extends Preloadable {
         /** Receives a definite result, possibly after {@link #onOverdue}. */
         void onResult(R result);
 
@@ -208,6 +210,7 @@ final class RequestPipeline<O, R> {
         hasRetry = false;
         pacingTimer.cancel();
         while (!sources.isEmpty() && inFlight.size() < getMaxRequestsInFlight() && !isStoreSaturated()) {
+            if (!isBacklogged) Preloader.preloadWithChildren(sources);
             var request = new Request<O, R>(Math.min(context.options.maxBatchBytes(), kind.maxRequestBytes()));
             while (!sources.isEmpty() && !request.isFull()) {
                 Source<O, R> source = sources.remove();
@@ -269,6 +272,7 @@ final class RequestPipeline<O, R> {
         request.results = results;
         hasNewResults = true;
         stalled.remove(request);
+        Preloader.preloadWithChildren(request.handlers);
         boolean isDefinite = true;
         for (int i = 0; i < results.size(); i++) {
             if (kind.indefiniteResult().isInstance(results.get(i))) isDefinite = false;

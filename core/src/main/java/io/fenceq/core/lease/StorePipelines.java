@@ -5,6 +5,7 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.metrics.CoreMetrics.Latency;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
@@ -26,6 +27,9 @@ public final class StorePipelines {
 
     /** The buffer in which every shard encodes its commits. */
     final Mutations.Builder mutations = new Mutations.Builder();
+
+    /** See {@link Tenure#beginOutput}. It is empty between two messages. */
+    final FieldWriter output = new FieldWriter();
 
     /** Since the last {@link #flush}. A batch may have been sealed meanwhile. */
     final List<Tenure> tenuresWithLargeBatch = new ArrayList<>();

@@ -2,11 +2,11 @@ package io.fenceq.core.lease;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
-import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
-import io.fenceq.core.common.WriterPool;
+import io.fenceq.core.environment.Preloadable;
+import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.DataLossMarker;
@@ -51,8 +51,8 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     /** After a time without resends, this many more are not delayed. */
     private static final int MAX_FENCING_EPOCH_BURST = 16;
 
-    /** The state that this tenure commits. */
-    public interface Listener {
+    /** The state that this tenure commits. It preloads what {@link #encodeChanges} reads. */
+    public interface Listener extends Preloadable {
         /** Writes every row change since the last call. */
         void encodeChanges(Mutations.Builder mutations);
 
@@ -62,11 +62,16 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         /** See {@link #getReleasedSequence}. */
         default void onReleased(long sequence) {}
 
+        /** Returns what preloads the reads of {@link #onReleased}, or null. */
+        default @Nullable Preloadable findNextRelease() {
+            return null;
+        }
+
         /** Called once, before the unconfirmed callbacks are abandoned. */
         void onFenced();
     }
 
-    public interface CommitCallback {
+    public interface CommitCallback extends Preloadable {
         void onCommitted();
 
         /** The tenure ended first. If {@code wasSent}, the batch may have been committed. */
@@ -75,10 +80,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     private static final class Batch {
         final long sequence;
-        final List<CommitCallback> callbacks = new ArrayList<>();
-
-        @Nullable
-        CommitOutput output;
+        final List<CommitCallback> callbacks = new ArrayList<>(0);
 
         long estimatedBytes;
         boolean isNeeded;
@@ -114,7 +116,6 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private long epoch;
     private long resendEpoch;
     private int nextIdOffset;
-    private int expectedOutputBytes;
     private long lastSealNanos;
     private boolean isFenced;
     /** The size of the batches that await their resend, until that begins or a probe has been answered. */
@@ -264,28 +265,24 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     /** Returns the writer of one message that must await the next commit. {@link #sendAfterCommit} ends the message. */
     public FieldWriter beginOutput() {
-        if (isFenced) return new FieldWriter();
-        if (open.output == null) {
-            open.output = new CommitOutput(context.writers, expectedOutputBytes);
-            afterCommit(open.output);
-        }
-        return open.output.writer;
+        checkState(pipelines.output.size() == 0, "a message of %s bytes was not ended", pipelines.output.size());
+        return pipelines.output;
     }
 
     /** Like {@link #afterCommit}, for the message that has been written since {@link #beginOutput}. */
-    public void sendAfterCommit(CommitOutput.Recipient recipient) {
-        if (isFenced) recipient.onAbandoned(false);
-        else requireNonNull(open.output).addRecipient(recipient);
+    public void sendAfterCommit(CommitOutput output) {
+        output.appendBytes(pipelines.output);
+        afterCommit(output);
     }
 
-    /** Returns the recipient of the open batch's last ended message, or null. */
-    public CommitOutput.@Nullable Recipient findLastRecipient() {
-        return isFenced || open.output == null ? null : open.output.findLastRecipient();
+    /** Returns the open batch's last callback, or null. */
+    public @Nullable CommitCallback findLastCallback() {
+        return isFenced || open.callbacks.isEmpty() ? null : open.callbacks.get(open.callbacks.size() - 1);
     }
 
-    /** Instead of {@link #sendAfterCommit}, appends the message to that of {@link #findLastRecipient}. */
-    public void extendLastMessage() {
-        requireNonNull(open.output).extendLastMessage();
+    /** Instead of {@link #sendAfterCommit}, appends the message to that of {@code output}, which is in the open batch. */
+    public void extendOutput(CommitOutput output) {
+        output.appendBytes(pipelines.output);
     }
 
     /** Makes the open batch commit, with about {@code bytes} more of changes. */
@@ -320,6 +317,21 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     /** See {@link StorePipelines#sealLargeBatches}. */
     void sealBatchIfLarge() {
         if (open.isLarge && !isFenced) sealBatch();
+    }
+
+    /** Preloads what a change reads. */
+    public int preloadOpenBatch() {
+        return (int) (open.sequence + epoch + releasedSequence) + open.callbacks.size() + location.group();
+    }
+
+    @Override
+    public int preloadMemory() {
+        return preloadOpenBatch() + sent.size() + unsent.size() + listener.preloadMemory();
+    }
+
+    @Override
+    public void addChildren(List<Preloadable> children) {
+        listener.addChildren(children);
     }
 
     @Override
@@ -393,8 +405,6 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private void sealBatch() {
         listener.encodeChanges(pipelines.mutations);
         open.mutations = pipelines.mutations.build();
-        if (open.output != null)
-            expectedOutputBytes = WriterPool.updateExpectedBytes(expectedOutputBytes, open.output.writer.size());
         open.shardTimeMillis = getShardTimeMillis();
         lastSealNanos = context.getNanos();
         context.metrics.increment(Counter.SHARD_COMMITS);
@@ -419,7 +429,10 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         while (confirmedSequence < sequence) {
             Batch batch = sent.isEmpty() ? unsent.remove() : sent.remove();
             confirmedSequence = batch.sequence;
-            for (CommitCallback callback : batch.callbacks) callback.onCommitted();
+            for (int index = 0; index < batch.callbacks.size(); index++) {
+                if (index > 0) Preloader.preloadChunk(batch.callbacks, index);
+                batch.callbacks.get(index).onCommitted();
+            }
             releasedSequence = batch.sequence;
             listener.onReleased(releasedSequence);
         }
@@ -486,6 +499,23 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         CommitAttempt(Batch batch) {
             sequence = batch.sequence;
             hasCompletion = batch.hasCompletion;
+        }
+
+        @Override
+        public int preloadMemory() {
+            Batch batch = sent.peek();
+            Preloadable release = listener.findNextRelease();
+            return (int) (open.sequence + confirmedSequence)
+                    + (batch == null ? 0 : batch.callbacks.size())
+                    + (release == null ? 0 : release.preloadMemory());
+        }
+
+        @Override
+        public void addChildren(List<Preloadable> children) {
+            Batch batch = sent.peek();
+            Preloadable release = listener.findNextRelease();
+            if (batch != null) Preloader.addFirstChunk(batch.callbacks, children);
+            if (release != null) release.addChildren(children);
         }
 
         @Override

@@ -110,6 +110,11 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
     }
 
     @Override
+    public int preloadMemory() {
+        return admission.preloadMemory();
+    }
+
+    @Override
     public void onAnswered(CallTotals calls, boolean isSuccessful) {
         admission.removeCalls(calls);
         owner.admission.removeCalls(calls);

@@ -11,7 +11,6 @@ import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.PendingRequestLimit;
-import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.lease.StoreGroupMonitor;
@@ -26,6 +25,7 @@ import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.OwnerReport;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.ratelimit.PermitSource;
+import io.fenceq.core.shard.CallPreloader;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.ShardResources;
 import io.fenceq.core.shard.partition.BrokerLeases;
@@ -162,10 +162,8 @@ public final class Owner {
             callCount += calls.size();
             sampler.sampleFrame(calls);
             for (int index = 0; index < calls.size(); index++) {
-                // Each step has its own loop, because a long or dependent one keeps the cache misses from overlapping.
                 Preloader.preloadChunk(calls, index, this::digestKeys);
-                Preloader.preloadChunk(calls, index, this::preloadSlots);
-                Preloader.preloadChunk(calls, index, this::preloadTask);
+                CallPreloader.preloadChunk(calls, index, this::findShard);
                 handleCall(calls.get(index));
             }
             if (calls.size() == chunkCallCount) finishChunk();
@@ -196,18 +194,6 @@ public final class Owner {
         for (int index = 0; index < call.tasks.size(); index++)
             call.tasks.get(index).digestKeys(resources.rowKeys, call.groupId);
         return 0;
-    }
-
-    private int preloadSlots(ShardCall call) {
-        Shard shard = findShard(call.shard);
-        return shard == null ? 0 : shard.preloadSlots(call);
-    }
-
-    private int preloadTask(ShardCall call) {
-        Receipt receipt = call.receipt;
-        if (receipt == null) return 0;
-        Shard shard = findShard(call.shard);
-        return shard == null ? 0 : shard.preloadTask(receipt.taskRow());
     }
 
     private @Nullable Shard findShard(int id) {

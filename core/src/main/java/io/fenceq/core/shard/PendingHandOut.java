@@ -17,7 +17,7 @@ import io.fenceq.protocol.wire.FieldWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Passes an encoded attempt to its grant after the commit. If that has used up much of the lease, the lease starts again. */
-final class PendingHandOut implements CommitOutput.Recipient {
+final class PendingHandOut extends CommitOutput {
     private static final int LEASE_FRACTION_FOR_COMMIT = 4;
 
     private final Shard shard;
@@ -66,11 +66,15 @@ final class PendingHandOut implements CommitOutput.Recipient {
 
     @Override
     public int preloadMemory() {
-        return attempt + (hasAwaitedRestart ? 1 : 0);
+        return super.preloadMemory()
+                + attempt
+                + partition.getPinCount()
+                + (int) grant.getPull().getPullId()
+                + shard.getId();
     }
 
     @Override
-    public void onCommitted(byte[] bytes, int offset, int length) {
+    protected void sendMessage(byte[] bytes, int length) {
         long nowNanos = shard.context.getNanos();
         if (nowNanos - leaseStartNanos > leaseMillis * MILLISECOND / LEASE_FRACTION_FOR_COMMIT
                 && task.record.attempt == attempt
@@ -84,7 +88,7 @@ final class PendingHandOut implements CommitOutput.Recipient {
             if (!hasAwaitedRestart) {
                 hasAwaitedRestart = true;
                 leaseStartNanos = nowNanos;
-                shard.tenure.beginOutput().writeRawBytes(bytes, offset, length);
+                shard.tenure.beginOutput().writeRawBytes(bytes, 0, length);
                 task.handOutSequence = shard.tenure.getOpenSequence();
                 shard.tenure.sendAfterCommit(this);
                 shard.tenure.sealBatchIfFull();
@@ -103,7 +107,7 @@ final class PendingHandOut implements CommitOutput.Recipient {
         output.writeVarint(HandOut.SHARD_FIELD_NUMBER, shard.getId());
         output.writeVarint(HandOut.TENURE_EPOCH_FIELD_NUMBER, shard.tenure.getTenureEpoch());
         output.writeVarint(HandOut.WAITED_NANOS_FIELD_NUMBER, leaseStartNanos - grant.getArrivalNanos());
-        output.writePresentBytes(HandOut.TASK_FIELD_NUMBER, bytes, offset, length);
+        output.writePresentBytes(HandOut.TASK_FIELD_NUMBER, bytes, 0, length);
         output.endMessage(lengthOffset);
         grant.onHandOut(bodyBytes);
     }

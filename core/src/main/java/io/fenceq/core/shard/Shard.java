@@ -1,9 +1,8 @@
 package io.fenceq.core.shard;
 
-import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.IndexEntry;
-import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.lease.ShardReader;
@@ -34,11 +33,12 @@ import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ShardLocation;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One shard during one tenure: it creates, opens and closes the parts, and collects their changes for each commit. */
-public final class Shard {
+public final class Shard implements Preloadable {
     public final Context context;
     public final ShardResources resources;
     public final ShardListener listener;
@@ -96,21 +96,17 @@ public final class Shard {
         return tenure.getShard();
     }
 
-    /** See {@link Preloadable#preloadMemory}. */
-    public int preloadTask(RowDigest taskRow) {
-        return storage.rows.findRow(RowKeys.TASK, taskRow) instanceof TaskRow task ? task.preloadWithKey() : 0;
-    }
-
-    /** Like {@link #preloadTask}, for the slots of the tables and filters in which {@code call} looks up its rows. */
-    public int preloadSlots(ShardCall call) {
-        int sum = call.receipt == null ? 0 : storage.rows.preloadSlot(RowKeys.TASK, call.receipt.taskRow());
-        for (int index = 0; index < call.tasks.size(); index++) {
-            RowDigest taskRow = call.tasks.get(index).getTaskRow();
-            RowDigest keyRow = call.tasks.get(index).getKeyRow();
-            sum += storage.filters.preloadTask(taskRow) + storage.rows.preloadSlot(RowKeys.TASK, taskRow);
-            if (keyRow != null) sum += storage.rows.preloadSlot(RowKeys.KEY, keyRow);
-        }
-        return sum;
+    /** Preloads what every enqueue, lease and completion reads. */
+    @Override
+    public int preloadMemory() {
+        return tenure.preloadOpenBatch()
+                + storage.rows.preloadMemory()
+                + storage.waiters.preloadMemory()
+                + operations.preloadMemory()
+                + partitions.preloadMemory()
+                + lifecycle.preloadMemory()
+                + lifecycle.deadlines.preloadMemory()
+                + combinedTasks.preloadMemory();
     }
 
     public boolean isOpen() {
@@ -309,6 +305,25 @@ public final class Shard {
             partitions.resident.encodeChanges(mutations);
             lifecycle.encodeChanges(mutations);
             feeds.encodeChanges(mutations);
+        }
+
+        @Override
+        public int preloadMemory() {
+            return format.preloadMemory()
+                    + storage.rows.preloadMemory()
+                    + storage.filters.preloadMemory()
+                    + partitions.resident.preloadMemory()
+                    + lifecycle.preloadMemory();
+        }
+
+        @Override
+        public void addChildren(List<Preloadable> children) {
+            storage.rows.addChildren(children);
+        }
+
+        @Override
+        public @Nullable Preloadable findNextRelease() {
+            return storage.rows.findNextRelease();
         }
 
         @Override

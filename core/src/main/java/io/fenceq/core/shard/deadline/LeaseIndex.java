@@ -3,6 +3,7 @@ package io.fenceq.core.shard.deadline;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.shard.row.TaskRow;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * task's row, which would usually be a cache miss. Nearly all leases end long before their deadline, so a bucket spans many
  * deadlines until it is the first. That keeps the tree small.
  */
-final class LeaseIndex {
+final class LeaseIndex implements Preloadable {
     private static final long WIDE_BUCKET_MILLIS = 256;
 
     /** A bucket is compacted once it has this many elements per task. */
@@ -65,11 +66,28 @@ final class LeaseIndex {
         return bucketsByStart.isEmpty();
     }
 
+    @Override
+    public int preloadMemory() {
+        return lastBucket.tasks.size() + bucketsByStart.size();
+    }
+
     /** Returns false if {@code task} is present. Its deadline must not change until it is removed. */
     boolean add(TaskRow task) {
         if (task.leaseIndex >= 0) return false;
         addToBucket(task);
         return true;
+    }
+
+    /** Reads the memory that {@link #remove} changes. */
+    int preloadSlot(TaskRow task) {
+        if (task.leaseIndex < 0) return 0;
+        return bucketsByStart
+                                .get(getBucketStartMillis(task.record.deadlineMillis))
+                                .tasks
+                                .get(task.leaseIndex)
+                        == null
+                ? 0
+                : 1;
     }
 
     /** Returns false if {@code task} is absent. */
@@ -118,8 +136,12 @@ final class LeaseIndex {
         getOrCreateBucket(task.record.deadlineMillis).addTask(task);
     }
 
+    private long getBucketStartMillis(long deadlineMillis) {
+        return deadlineMillis < narrowEndMillis ? deadlineMillis : deadlineMillis & -WIDE_BUCKET_MILLIS;
+    }
+
     private Bucket getOrCreateBucket(long deadlineMillis) {
-        long startMillis = deadlineMillis < narrowEndMillis ? deadlineMillis : deadlineMillis & -WIDE_BUCKET_MILLIS;
+        long startMillis = getBucketStartMillis(deadlineMillis);
         if (lastBucket.taskCount == 0 || lastBucket.startMillis != startMillis)
             lastBucket = bucketsByStart.computeIfAbsent(startMillis, Bucket::new);
         return lastBucket;

@@ -3,6 +3,7 @@ package io.fenceq.core.shard.deadline;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.operation.Operation;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a leased task is in memory with its partition, or has been passed to {@code onLeaseOmitted}.
  */
-public final class TaskDeadlines {
+public final class TaskDeadlines implements Preloadable {
     private static final int MAX_PENDING_EXPIRATIONS = 512;
 
     private final ShardStorage storage;
@@ -78,6 +79,11 @@ public final class TaskDeadlines {
         return task.gatewayId != 0 && leaseBudget.canHoldNewLease();
     }
 
+    @Override
+    public int preloadMemory() {
+        return leases.preloadMemory() + (deadlineTimer.isScheduled() ? 1 : 0);
+    }
+
     public boolean isDue(TaskRow task) {
         return task.record.deadlineMillis <= storage.tenure.getShardTimeMillis();
     }
@@ -98,6 +104,11 @@ public final class TaskDeadlines {
         task.leaseWeight = 1 + task.getRecordKibibytes() + task.getLeasedBodyKibibytes();
         leaseBudget.addLease(task.record.queueId, task.leaseWeight);
         wakeBy(task.record.deadlineMillis);
+    }
+
+    /** Reads the memory that {@link #removeLease} changes. */
+    public int preloadLease(TaskRow task) {
+        return leases.preloadSlot(task);
     }
 
     public void removeLease(TaskRow task) {

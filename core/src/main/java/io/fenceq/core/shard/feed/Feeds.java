@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.QueueChanges;
 import io.fenceq.core.common.WriterPool;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowEncoder;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * The change feeds of one shard. A commit writes one row with the events of each group, and that group's {@code FeedRecord}. It
  * reads nothing, and no reader affects it. See journal/change-feed.md.
  */
-public final class Feeds {
+public final class Feeds implements Preloadable {
     /** A larger commit has several rows, so that a small page needs no large read. */
     private static final int MAX_ROW_BYTES = 32 << 10;
 
@@ -50,6 +51,11 @@ public final class Feeds {
     public Feeds(ShardStorage storage, Partitions partitions) {
         this.storage = storage;
         this.partitions = partitions;
+    }
+
+    @Override
+    public int preloadMemory() {
+        return feedsByGroupId.size() + changedFeeds.size();
     }
 
     public void loadRecord(ReadResult.Row row) {

@@ -2,6 +2,7 @@ package io.fenceq.core.shard.filter;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.ShardReader;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They know only the rows of ordering groups with {@code GroupRecord.has_filtered_keys}.
  */
-public final class KeyFilters {
+public final class KeyFilters implements Preloadable {
     /** What the filters ask of their shard. */
     public interface ShardRows {
         /** Returns whether the row is in memory, and is not waiting for its read. */
@@ -60,9 +61,15 @@ public final class KeyFilters {
         return true;
     }
 
-    /** Reads the memory that {@link #isAbsent} needs for a task. */
+    /** Preloads what a commit reads. */
+    @Override
+    public int preloadMemory() {
+        return retiredKeys.preloadMemory();
+    }
+
+    /** Reads the memory that {@link #isAbsent} and {@link #recordRetiredTask} need for a task. */
     public int preloadTask(RowDigest digest) {
-        return retiredKeys.preloadMemory(digest);
+        return retiredKeys.preloadMemory(digest) + unloadedRows.preloadMemory() + (reader.isClosed() ? 1 : 0);
     }
 
     /** Call when the row of a completed or cancelled task, of a discarded task key or of a deduplication ID is encoded. */

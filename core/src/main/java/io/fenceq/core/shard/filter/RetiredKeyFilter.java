@@ -4,6 +4,7 @@ import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.StreamPosition;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: {@link #filter} has the hash of every unexpired retired task whose row has been encoded.
  */
-final class RetiredKeyFilter {
+final class RetiredKeyFilter implements Preloadable {
     static final int PREFERRED_BITS_PER_KEY = 20;
     /** A filter that has fallen to this size is replaced. */
     private static final int FULL_BITS_PER_KEY = 10;
@@ -65,6 +66,13 @@ final class RetiredKeyFilter {
         }
         if (filter.getHashCount() > maxHashCount) startLoad();
         return filter.mayContain(RetiredKeyLog.computeHash(digest));
+    }
+
+    @Override
+    public int preloadMemory() {
+        return newHashes.elements().length
+                + log.preloadMemory()
+                + loader.tenure().getShard();
     }
 
     int preloadMemory(RowDigest digest) {

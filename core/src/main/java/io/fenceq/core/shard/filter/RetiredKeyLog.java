@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.StreamPosition;
@@ -23,7 +24,7 @@ import java.util.List;
  * its end amount to a segment, the first of them is replaced by all their hashes, and later commits overwrite the others.
  * A stream also has a row with an upper bound on the number of its hashes.
  */
-public final class RetiredKeyLog {
+public final class RetiredKeyLog implements Preloadable {
     static final int HASH_BYTES = 5;
 
     /** A stream takes new hashes for this fraction of their retention, and so keeps the first that much too long. */
@@ -87,6 +88,11 @@ public final class RetiredKeyLog {
         }
     }
 
+    @Override
+    public int preloadMemory() {
+        return openStreams.isEmpty() ? 0 : openStreams.get(0).preloadMemory();
+    }
+
     /** The times are shard times. The caller calls {@link #encodeChanges} for the same commit. */
     public void addHash(long hash, long expiresAtMillis, long nowMillis) {
         long retentionMillis = Math.max(0, expiresAtMillis - nowMillis);
@@ -141,6 +147,10 @@ public final class RetiredKeyLog {
         Stream(long expiresAtMillis, long closeMillis) {
             this.expiresAtMillis = expiresAtMillis;
             this.closeMillis = closeMillis;
+        }
+
+        int preloadMemory() {
+            return shortRowCount + (hashes.isEmpty() ? 0 : (int) hashes.getLong(hashes.size() - 1));
         }
 
         void encodeChanges(Mutations.Builder mutations) {

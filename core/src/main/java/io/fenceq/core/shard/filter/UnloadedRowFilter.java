@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.filter;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * indexes of their states, and an ordering key through its current task or the index of paused keys. A row that moves
  * between indexes during the load has been in memory, and is added at its change or eviction.
  */
-final class UnloadedRowFilter {
+final class UnloadedRowFilter implements Preloadable {
     private static final int BYTES_PER_ROW = 2;
     private static final int GROWTH_FACTOR = 4;
     /** A load reads an index row and the row of each task. */
@@ -61,6 +62,11 @@ final class UnloadedRowFilter {
         this.loader = loader;
         this.rows = rows;
         nextCheckReadCount = loader.getMinWastedReadCount();
+    }
+
+    @Override
+    public int preloadMemory() {
+        return levels.size();
     }
 
     boolean mayContain(RowDigest digest) {

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.lifecycle;
 
 import com.google.protobuf.CodedOutputStream;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.HistoryRows;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.proto.HistoryRecord;
@@ -12,12 +13,13 @@ import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.Mutations;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one row for each completion, cancellation and dead-lettering of a task that has an ordering key. It reads
  * nothing, and keeps nothing in memory beyond the open batch.
  */
-public final class KeyHistoryWriter {
+public final class KeyHistoryWriter implements Preloadable {
 
     private static final int EXPECTED_ROW_BYTES = 64;
 
@@ -25,7 +27,8 @@ public final class KeyHistoryWriter {
     private record PendingRow(byte[] key, byte[] value, long expiresAtMillis) {}
 
     private final ShardStorage storage;
-    private List<PendingRow> pendingRows = new ArrayList<>();
+    /** Null until the open batch has a row, so that the list is in the processor's cache. */
+    private @Nullable List<PendingRow> pendingRows;
 
     KeyHistoryWriter(ShardStorage storage) {
         this.storage = storage;
@@ -43,10 +46,15 @@ public final class KeyHistoryWriter {
         putEntry(task, ArchivedKeys.toFinalExpiry(retentionEndMillis));
     }
 
+    @Override
+    public int preloadMemory() {
+        return pendingRows == null ? 0 : pendingRows.get(0).value.length;
+    }
+
     void encodeChanges(Mutations.Builder mutations) {
-        if (pendingRows.isEmpty()) return;
+        if (pendingRows == null) return;
         for (PendingRow row : pendingRows) mutations.put(row.key, row.value, row.expiresAtMillis);
-        pendingRows = new ArrayList<>(pendingRows.size());
+        pendingRows = null;
     }
 
     private void putEntry(TaskRow task, long expiresAtMillis) {
@@ -62,6 +70,7 @@ public final class KeyHistoryWriter {
         value.writeVarint(HistoryRecord.ATTEMPT_FIELD_NUMBER, record.history.getLastAttempt());
         value.writeVarint(
                 HistoryRecord.AGE_MILLIS_FIELD_NUMBER, CodedOutputStream.encodeZigZag64(time - record.enqueuedAt));
+        if (pendingRows == null) pendingRows = new ArrayList<>(2);
         pendingRows.add(new PendingRow(key, value.toByteArray(), expiresAtMillis));
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES + record.taskKey.length);
     }

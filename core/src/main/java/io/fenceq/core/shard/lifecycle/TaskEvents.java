@@ -2,6 +2,7 @@ package io.fenceq.core.shard.lifecycle;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.shard.feed.Feeds;
 import io.fenceq.core.shard.partition.Partitions;
 import io.fenceq.core.shard.partition.QueuePartition;
@@ -9,7 +10,7 @@ import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.TaskEvent;
 
 /** Appends to the bounded list of events in a task's record, and to the change feed of its group. */
-final class TaskEvents {
+final class TaskEvents implements Preloadable {
 
     private static final int MAX_DETAIL_CODE_POINTS = 512;
 
@@ -22,6 +23,11 @@ final class TaskEvents {
         this.context = context;
         this.partitions = partitions;
         this.feeds = feeds;
+    }
+
+    @Override
+    public int preloadMemory() {
+        return feeds.preloadMemory();
     }
 
     void addLease(TaskRow task, QueuePartition partition, ByteString workerId) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.CorrectionRecords;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.MutableTaskRecord;
@@ -62,7 +63,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A method that takes an {@link Operation} requires the further rows that it needs. If the operation is waiting
  * afterwards, the method has changed nothing.
  */
-public final class TaskLifecycle implements DeadlineHandler {
+public final class TaskLifecycle implements DeadlineHandler, Preloadable {
     /** See OrderingKey.recently_cancelled. */
     public static final long CANCELLATION_WINDOW_MILLIS = Duration.ofMinutes(15).toMillis();
 
@@ -101,6 +102,11 @@ public final class TaskLifecycle implements DeadlineHandler {
         events = new TaskEvents(storage.context, partitions, feeds);
         deadlines = new TaskDeadlines(storage, operations, this, leaseBudget);
         replay = new ReplayMonitor(storage.context, foreignReader, deadlines::checkDeferredTasks);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return history.preloadMemory() + events.preloadMemory() + splits.preloadMemory() + (int) dataLoss.getEpoch();
     }
 
     /** Writes the history entries since the last call. */

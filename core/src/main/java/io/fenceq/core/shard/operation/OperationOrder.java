@@ -3,6 +3,7 @@ package io.fenceq.core.shard.operation;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.environment.Preloadable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,12 +12,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The ordered operations that wait. Each follows the latest earlier one of each of its order keys. */
-final class OperationOrder {
+final class OperationOrder implements Preloadable {
     private final Map<Object, TimedOperation> lastOperationsByKey = new HashMap<>();
     /** A queue instead of recursion, because one ordering key can have thousands of waiting operations. */
     private final ArrayDeque<TimedOperation> unblockedOperations = new ArrayDeque<>();
 
     private boolean hasFoundKey;
+
+    @Override
+    public int preloadMemory() {
+        return lastOperationsByKey.size();
+    }
 
     boolean hasPredecessor(TimedOperation operation) {
         if (lastOperationsByKey.isEmpty()) return false;

@@ -3,6 +3,7 @@ package io.fenceq.core.shard.operation;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.shard.partition.Partitions;
 import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.storage.ShardStorage;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Runs the operations of one shard, resumes those whose reads have ended, and times out those that wait too long. */
-public final class OperationScheduler {
+public final class OperationScheduler implements Preloadable {
     /** How long a request may wait for store reads before it is refused. */
     private static final long MAX_READ_WAIT_NANOS = 3 * SECOND;
 
@@ -33,6 +34,11 @@ public final class OperationScheduler {
         this.combinedTasks = combinedTasks;
         this.memory = memory;
         readWaitTimer = storage.context.timers.create(this::expireWaitingRequests);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return order.preloadMemory();
     }
 
     /** Runs {@code operation} without a timeout. */

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.partition;
 
 import io.fenceq.core.proto.PartitionRecord;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -61,11 +62,13 @@ final class DelayedWaitingTasks {
         }
     }
 
-    void encode(PartitionRecord.Builder record) {
-        bucketsByFirstStartMillis.forEach(
-                (firstStartMillis, bucket) -> record.addDelayBuckets(PartitionRecord.DelayBucket.newBuilder()
+    void writeTo(FieldWriter record) {
+        bucketsByFirstStartMillis.forEach((firstStartMillis, bucket) -> record.writeMessage(
+                PartitionRecord.DELAY_BUCKETS_FIELD_NUMBER,
+                PartitionRecord.DelayBucket.newBuilder()
                         .setFirstStartMillis(firstStartMillis)
                         .setWidthMillis(bucket.lastStartMillis - firstStartMillis)
-                        .setTaskCount(bucket.taskCount)));
+                        .setTaskCount(bucket.taskCount)
+                        .build()));
     }
 }

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.partition;
 
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.shard.storage.ShardStorage;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -11,7 +12,7 @@ import java.util.function.Predicate;
  * is known to add data: none in a group with a change feed, and none in a queue whose attempts have just done so. Running attempts can
  * still end, because a refused outcome would make their tasks run again.
  */
-public final class DiskReserve {
+public final class DiskReserve implements Preloadable {
     /** About the size of the rows, other than the body, that the end of an attempt deletes. */
     private static final int FREED_OVERHEAD_BYTES = 128;
 
@@ -30,8 +31,14 @@ public final class DiskReserve {
             growingQueueIds.add(queueId);
     }
 
+    @Override
+    public int preloadMemory() {
+        return growingQueueIds.size();
+    }
+
     boolean admitLease(QueuePartition partition) {
-        if (!growingQueueIds.contains(partition.getQueueId()) && !hasFeed.test(partition)) return true;
+        boolean isGrowing = !growingQueueIds.isEmpty() && growingQueueIds.contains(partition.getQueueId());
+        if (!isGrowing && !hasFeed.test(partition)) return true;
         if (!storage.tenure.isStoreSpaceCritical()) {
             growingQueueIds.remove(partition.getQueueId());
             return true;

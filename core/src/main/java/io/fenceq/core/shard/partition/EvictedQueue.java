@@ -2,11 +2,13 @@ package io.fenceq.core.shard.partition;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.proto.PartitionRecordOrBuilder;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -172,9 +174,9 @@ public final class EvictedQueue {
     }
 
     private static PartitionRecordOrBuilder encodeCounts(QueuePartition partition) {
-        PartitionRecord.Builder record = PartitionRecord.newBuilder();
-        partition.counters.encode(record);
-        return record;
+        var record = new FieldWriter();
+        partition.counters.writeTo(record);
+        return RowValues.parseValue(PartitionRecord.parser(), record.toByteArray());
     }
 
     int findUnmeasuredIndex(int fromIndex) {

@@ -7,6 +7,7 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.proto.ReadyIndexRecord;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -95,13 +96,21 @@ final class InheritingTasks {
             getLevel(level.getMinRank()).decode(level);
     }
 
-    void encode(PartitionRecord.Builder record) {
+    void writeTo(FieldWriter record) {
         if (taskCount == 0) return;
-        record.setInheritingTasks(levelsByRank.firstEntry().getValue().encode().setTaskCount(taskCount));
+        record.writeMessage(
+                PartitionRecord.INHERITING_TASKS_FIELD_NUMBER,
+                levelsByRank
+                        .firstEntry()
+                        .getValue()
+                        .encode()
+                        .setTaskCount(taskCount)
+                        .build());
         levelsByRank
                 .tailMap(MIXED_RANK, false)
-                .forEach((rank, index) ->
-                        record.addInheritingLevels(index.encode().setMinRank(rank)));
+                .forEach((rank, index) -> record.writeMessage(
+                        PartitionRecord.INHERITING_LEVELS_FIELD_NUMBER,
+                        index.encode().setMinRank(rank).build()));
     }
 
     void close() {

@@ -5,6 +5,7 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.FailureReport;
 import io.fenceq.core.proto.PartitionRecord;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -40,13 +41,16 @@ final class LongBackoffs {
     }
 
     /** All entries must be of the shard of {@code tenure}. */
-    void encode(PartitionRecord.Builder record, Tenure tenure, long nowNanos) {
+    void writeTo(FieldWriter record, Tenure tenure, long nowNanos) {
         for (Entry entry : entries) {
             if (nowNanos >= entry.expiryNanos) continue;
-            record.addLongBackoffs(FailureReport.newBuilder()
-                    .setTaskId(entry.taskId)
-                    .setFailureCount(entry.failureCount)
-                    .setExpiryMillis(tenure.toShardTimeMillis(entry.expiryNanos)));
+            record.writeMessage(
+                    PartitionRecord.LONG_BACKOFFS_FIELD_NUMBER,
+                    FailureReport.newBuilder()
+                            .setTaskId(entry.taskId)
+                            .setFailureCount(entry.failureCount)
+                            .setExpiryMillis(tenure.toShardTimeMillis(entry.expiryNanos))
+                            .build());
         }
     }
 

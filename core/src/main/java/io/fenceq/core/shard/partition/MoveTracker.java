@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.partition;
 
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.lease.Tenure;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
@@ -7,7 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
  * Tells a purge whether one of its tasks has moved between a partition's state indexes, where a scan of one index after
  * the other could miss it. It belongs to the shard, because a partition can leave memory between two scans. A new tenure reports a move.
  */
-public final class MoveTracker {
+public final class MoveTracker implements Preloadable {
     private static final int MAX_PURGED_PARTITIONS = 256;
 
     private static final class Purge {
@@ -33,8 +34,13 @@ public final class MoveTracker {
         return purge.moveId;
     }
 
+    @Override
+    public int preloadMemory() {
+        return purgesByQueueId.size();
+    }
+
     public void recordMove(long queueId, long entryId) {
-        Purge purge = purgesByQueueId.get(queueId);
+        Purge purge = purgesByQueueId.isEmpty() ? null : purgesByQueueId.get(queueId);
         if (purge != null && entryId < purge.maxSnapshotId) purge.moveId = 0;
     }
 }

@@ -2,12 +2,15 @@ package io.fenceq.core.shard.partition;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.CodedOutputStream;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.protocol.v1.TaskCounts;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.wire.FieldWriter;
 
 /** The task counts and watermarks of one partition. */
-public final class PartitionCounters {
+public final class PartitionCounters implements Preloadable {
     private final QueuePartition partition;
     private final long[] taskCounts = new long[TaskState.SCHEDULED_VALUE + 1];
     // Invariant: ackWatermark <= readWatermark, and equal exactly if unacknowledgedCount is 0. readWatermark is the
@@ -22,6 +25,11 @@ public final class PartitionCounters {
 
     PartitionCounters(QueuePartition partition) {
         this.partition = partition;
+    }
+
+    @Override
+    public int preloadMemory() {
+        return maxBodyKibibytes + (int) (readWatermark + taskCounts[0] + taskCounts[TaskState.SCHEDULED_VALUE]);
     }
 
     long countTasks(TaskState state) {
@@ -128,13 +136,18 @@ public final class PartitionCounters {
         maxBodyKibibytes = record.getMaxBodyKibibytes();
     }
 
-    void encode(PartitionRecord.Builder record) {
-        for (long count : taskCounts) record.addTaskCounts(count);
-        record.setReadWatermark(readWatermark)
-                .setAckWatermark(ackWatermark)
-                .setUnfinishedCountOffset(unacknowledgedCount - countTasksWithPosition())
-                .setContinuedCount(continuedCount)
-                .setMaxBodyKibibytes(maxBodyKibibytes);
+    /** Writes fields of a {@link PartitionRecord}. */
+    void writeTo(FieldWriter record) {
+        int lengthOffset = record.beginMessage(PartitionRecord.TASK_COUNTS_FIELD_NUMBER);
+        for (long count : taskCounts) record.writeRawVarint(count);
+        record.endMessage(lengthOffset);
+        record.writeVarint(PartitionRecord.READ_WATERMARK_FIELD_NUMBER, readWatermark);
+        record.writeVarint(PartitionRecord.ACK_WATERMARK_FIELD_NUMBER, ackWatermark);
+        record.writeVarint(
+                PartitionRecord.UNFINISHED_COUNT_OFFSET_FIELD_NUMBER,
+                CodedOutputStream.encodeZigZag64(unacknowledgedCount - countTasksWithPosition()));
+        record.writeVarint(PartitionRecord.CONTINUED_COUNT_FIELD_NUMBER, continuedCount);
+        record.writeVarint(PartitionRecord.MAX_BODY_KIBIBYTES_FIELD_NUMBER, maxBodyKibibytes);
     }
 
     /** Stops the broker before it commits watermarks that could skip a task. Call it between atomic changes. */

@@ -3,6 +3,7 @@ package io.fenceq.core.shard.partition;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.common.StepKey;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.PartitionTotals;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions of one shard that are in memory: the {@link ResidentPartitions}, and those that operations require. */
-public final class Partitions {
+public final class Partitions implements Preloadable {
     public interface LazyQueueSource {
         /** Returns the first version of a queue with lazy partitions, if this source has it from the catalog. */
         @Nullable
@@ -58,6 +59,15 @@ public final class Partitions {
 
     public @Nullable QueuePartition findPartition(long queueId) {
         return partitionsByQueueId.get(queueId);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return moveTracker.preloadMemory()
+                + diskReserve.preloadMemory()
+                + (evicted.isEmpty() ? 0 : 1)
+                + partitionsByQueueId.size()
+                + (operations.isShardOpen() ? 1 : 0);
     }
 
     /** Returns the partition of an unfinished or dead-lettered task. */

@@ -9,6 +9,7 @@ import io.fenceq.core.common.GroupSplits;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.proto.PartitionStatus;
 import io.fenceq.core.proto.PartitionTotals;
@@ -20,6 +21,7 @@ import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.Partition;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Mutations;
 import org.jspecify.annotations.Nullable;
 
@@ -272,6 +274,23 @@ public final class QueuePartition extends Row {
         if (queue.getVersion() >= descriptor.getVersion()) pendingLabelCopy = queue;
     }
 
+    /** Like {@link #preloadMemory}, with all that an enqueue, a lease or a completion reads. */
+    public int preloadWithSettings() {
+        GroupRecord group = descriptor.getGroup();
+        QueueSettings settings = descriptor.getSettings();
+        return preloadMemory()
+                + counters.preloadMemory()
+                + readyTasks.preloadMemory()
+                + (sharedDelay.hasOutdatedDelays ? 1 : 0)
+                + (prepaidHandOuts.isEmpty() ? 0 : 1)
+                + (encodedQueueName == null ? 0 : encodedQueueName.length)
+                + (int) (descriptor.getVersion() + storedVersion + group.getGroupId() + group.getTaskIdFloor())
+                + (group.hasFeed() ? 1 : 0)
+                + (int) settings.getLeaseMillis()
+                + settings.getPriority()
+                + settings.getRateLimit().length();
+    }
+
     public PartitionStatus createStatus() {
         return PartitionStatus.newBuilder()
                 .setVersion(descriptor.getVersion())
@@ -320,13 +339,15 @@ public final class QueuePartition extends Row {
             mutations.put(descriptorKey, descriptor.toByteArray(), Mutations.NEVER_EXPIRES);
             storedVersion = descriptor.getVersion();
         }
-        var record = PartitionRecord.newBuilder().setHasDiscardedTaskKeys(hasDiscardedTaskKeys);
-        sharedDelay.encode(record);
-        counters.encode(record);
-        readyTasks.encode(record);
-        if (recentFailures != null) recentFailures.encode(record, storage.tenure, storage.context.getNanos());
-        if (longBackoffs != LongBackoffs.EMPTY) longBackoffs.encode(record, storage.tenure, storage.context.getNanos());
-        storage.resources.rowEncoder.putRow(mutations, recordKey, record.build());
+        FieldWriter record = storage.resources.rowEncoder.beginValue();
+        counters.writeTo(record);
+        readyTasks.writeTo(record);
+        sharedDelay.writeTo(record);
+        record.writePresentVarint(PartitionRecord.HAS_DISCARDED_TASK_KEYS_FIELD_NUMBER, hasDiscardedTaskKeys ? 1 : 0);
+        if (recentFailures != null) recentFailures.writeTo(record, storage.tenure, storage.context.getNanos());
+        if (longBackoffs != LongBackoffs.EMPTY)
+            longBackoffs.writeTo(record, storage.tenure, storage.context.getNanos());
+        storage.resources.rowEncoder.putValue(mutations, recordKey, Mutations.NEVER_EXPIRES);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.fenceq.core.shard.partition;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.ReadyIndexRecord;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One order of a partition's ready tasks: all of them by task ID, or some of them by a rank and then by task ID. */
-final class ReadyIndex {
+final class ReadyIndex implements Preloadable {
     static final byte STATE_TABLE = RowKeys.getStateTable(TaskState.READY);
     private static final IndexEntry START = IndexEntry.createPosition(0, 0);
 
@@ -39,6 +40,11 @@ final class ReadyIndex {
         this.maxRank = maxRank;
         this.partition = partition;
         this.table = table;
+    }
+
+    @Override
+    public int preloadMemory() {
+        return entries == null ? 0 : entries.preloadMemory();
     }
 
     long countTasks() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.proto.PartitionRecord;
@@ -15,6 +16,7 @@ import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.wire.FieldWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: {@link #allTasks} has every ready task, and a task has at most one rank, whose index has it too.
  */
-public final class ReadyTasks {
+public final class ReadyTasks implements Preloadable {
     static final long NO_READY_TASK = Long.MAX_VALUE;
     static final long UNKNOWN_READY_TIME = Long.MIN_VALUE;
 
@@ -262,6 +264,11 @@ public final class ReadyTasks {
         partition.markChanged();
     }
 
+    @Override
+    public int preloadMemory() {
+        return allTasks.preloadMemory() + (limiter == null ? 0 : 1);
+    }
+
     void decode(PartitionRecord record) {
         allTasks.restore(countTasks(), 0, record.getMinReadyTaskId());
         if (record.hasInheritingTasks()) getInheritingTasks().decode(record);
@@ -269,12 +276,17 @@ public final class ReadyTasks {
         if (record.hasFairTasks()) getFairTasks().decode(record.getFairTasks());
     }
 
-    void encode(PartitionRecord.Builder record) {
+    void writeTo(FieldWriter record) {
         checkState(allTasks.countTasks() == countTasks(), "queueId=%s has a wrong ready index", partition.getQueueId());
-        record.setMinReadyTaskId(allTasks.findMinPosition().taskId());
-        record.setHasOutdatedInheritance(inheritanceUpdate != null && countTasks() > 0);
-        if (inheritingTasks != null) inheritingTasks.encode(record);
-        if (fairTasks != null) record.setFairTasks(fairTasks.encode());
+        record.writeVarint(
+                PartitionRecord.MIN_READY_TASK_ID_FIELD_NUMBER,
+                allTasks.findMinPosition().taskId());
+        record.writeBool(
+                PartitionRecord.HAS_OUTDATED_INHERITANCE_FIELD_NUMBER, inheritanceUpdate != null && countTasks() > 0);
+        if (inheritingTasks != null) inheritingTasks.writeTo(record);
+        if (fairTasks != null)
+            record.writeMessage(
+                    PartitionRecord.FAIR_TASKS_FIELD_NUMBER, fairTasks.encode().build());
     }
 
     void close() {

@@ -5,6 +5,7 @@ import static io.fenceq.core.common.Context.SECOND;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.FailureReport;
 import io.fenceq.core.proto.PartitionRecord;
+import io.fenceq.protocol.wire.FieldWriter;
 import org.jspecify.annotations.Nullable;
 
 /** The highest failure count among the tasks of one partition that recently failed and were to be retried. */
@@ -27,11 +28,14 @@ final class RecentFailures {
         return failures;
     }
 
-    void encode(PartitionRecord.Builder record, Tenure tenure, long nowNanos) {
+    void writeTo(FieldWriter record, Tenure tenure, long nowNanos) {
         if (nowNanos >= expiryNanos) return;
-        record.setRecentFailure(FailureReport.newBuilder()
-                .setFailureCount(maxFailureCount)
-                .setExpiryMillis(tenure.toShardTimeMillis(expiryNanos)));
+        record.writeMessage(
+                PartitionRecord.RECENT_FAILURE_FIELD_NUMBER,
+                FailureReport.newBuilder()
+                        .setFailureCount(maxFailureCount)
+                        .setExpiryMillis(tenure.toShardTimeMillis(expiryNanos))
+                        .build());
     }
 
     void recordFailure(int failureCount, long nowNanos) {

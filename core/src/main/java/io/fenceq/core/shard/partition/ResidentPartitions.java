@@ -6,6 +6,7 @@ import static io.fenceq.core.common.Context.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.shard.storage.ShardStorage;
@@ -25,7 +26,7 @@ import java.util.Optional;
  * <p>The shard's totals are {@link #storedTotals}, plus the change of each resident partition since it became so. A task
  * therefore never rewrites the row of the totals.
  */
-public final class ResidentPartitions {
+public final class ResidentPartitions implements Preloadable {
     private static final int MAX_VISITS_PER_SWEEP = 256;
     private static final long SWEEP_INTERVAL_NANOS = 10 * MILLISECOND;
 
@@ -136,6 +137,11 @@ public final class ResidentPartitions {
         budget.removePartition(partition);
         budget.cacheIfUseful(partition);
         storage.rows.unpin(partition);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return changedRowsByQueueId.size();
     }
 
     public void encodeChanges(Mutations.Builder mutations) {

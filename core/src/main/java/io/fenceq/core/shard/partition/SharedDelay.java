@@ -4,6 +4,7 @@ import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.wire.FieldWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,9 +62,9 @@ public final class SharedDelay {
         waitingTasks.decode(record);
     }
 
-    void encode(PartitionRecord.Builder record) {
-        record.setHasOutdatedDelays(hasOutdatedDelays);
-        if (waitingTasks != null) waitingTasks.encode(record);
+    void writeTo(FieldWriter record) {
+        record.writeBool(PartitionRecord.HAS_OUTDATED_DELAYS_FIELD_NUMBER, hasOutdatedDelays);
+        if (waitingTasks != null) waitingTasks.writeTo(record);
     }
 
     void onSettingsChanged(QueueSettings oldSettings) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a combined task is pinned in memory with its body, its ordering key and its partition, and is in the window of each
  * of its indexes, so no read needs their rows. Whatever reads those tables without the row cache must ask this class.
  */
-public final class CombinedTasks {
+public final class CombinedTasks implements Preloadable {
     /** A leased task keeps a body up to this size in memory. */
     public static final int MAX_BODY_BYTES = 2_560;
 
@@ -62,6 +63,11 @@ public final class CombinedTasks {
         this.storage = storage;
         this.isPartitionConsumed = isPartitionConsumed;
         waitTimer = storage.context.timers.create(this::splitOldTasks);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return freeSlots.elements().length + (tasksBySlot.isEmpty() || tasksBySlot.get(0) == null ? 0 : 1);
     }
 
     public int getMaxTaskCount() {

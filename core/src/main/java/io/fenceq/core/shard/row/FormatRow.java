@@ -1,11 +1,12 @@
 package io.fenceq.core.shard.row;
 
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.store.Mutations;
 
 /** The first row of a shard. If it is not current, the next commit replaces it; it requests no commit itself. */
-public final class FormatRow {
+public final class FormatRow implements Preloadable {
     private boolean isCurrent;
     private boolean areTimersMigrated;
     private boolean areLabelsCopied;
@@ -44,6 +45,11 @@ public final class FormatRow {
     public void finishLabelMigration() {
         isCurrent &= areLabelsCopied;
         areLabelsCopied = true;
+    }
+
+    @Override
+    public int preloadMemory() {
+        return isCurrent ? 1 : 0;
     }
 
     public void encodeChanges(Mutations.Builder mutations) {

@@ -363,7 +363,7 @@ public final class TaskRow extends DigestRow {
         Row key = findKeyRow();
         return preloadMemory()
                 + (key == null ? 0 : key.preloadMemory())
-                + record.history.size()
+                + record.history.countCharacters()
                 + record.taskKey.length
                 + record.orderingKey.length
                 + (storedCombinedKey == null ? 0 : storedCombinedKey.length);

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.split;
 
 import io.fenceq.core.common.GroupSplits;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.GroupRecord;
@@ -23,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The splits of the groups that have a partition in one shard. All are in memory, and most shards have none. */
-public final class Splits {
+public final class Splits implements Preloadable {
     final SummaryWriter summaries;
 
     private final ShardStorage storage;
@@ -40,6 +41,11 @@ public final class Splits {
         this.storage = storage;
         this.ancestorFilters = ancestorFilters;
         summaries = new SummaryWriter(storage, ancestorFilters.writePacer);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return splitsByGroupId.size() + unwrittenGroupIds.size() + changedSplits.size() + summaries.preloadMemory();
     }
 
     public void loadRow(ReadResult.Row row) {

@@ -3,6 +3,7 @@ package io.fenceq.core.shard.split;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.proto.KeySummary;
 import io.fenceq.core.proto.StreamPosition;
 import io.fenceq.core.shard.filter.AncestorFilter;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Writes a shard's {@link KeySummary}. The filters describe the whole shard, so all its splits share one row. */
-final class SummaryWriter {
+final class SummaryWriter implements Preloadable {
     private static final long MIN_INTERVAL_NANOS = 200 * MILLISECOND;
     /** A partition that finds no summary sends requests here, and so causes the next. */
     private static final long RETENTION_MILLIS = Duration.ofHours(1).toMillis();
@@ -38,6 +39,11 @@ final class SummaryWriter {
     SummaryWriter(ShardStorage storage, SummaryPacer pacer) {
         this.storage = storage;
         this.pacer = pacer;
+    }
+
+    @Override
+    public int preloadMemory() {
+        return isRequested ? 1 : 0;
     }
 
     /** A further group can be covered. */

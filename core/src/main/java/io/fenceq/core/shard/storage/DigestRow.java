@@ -19,7 +19,7 @@ public abstract class DigestRow extends Row {
 
     @Override
     public int preloadMemory() {
-        return super.preloadMemory() + (int) digest.low();
+        return super.preloadMemory() + storage.rows.preloadSlot(getTable(), digest);
     }
 
     @Override

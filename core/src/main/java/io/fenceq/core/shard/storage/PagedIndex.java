@@ -3,6 +3,7 @@ package io.fenceq.core.shard.storage;
 import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.common.primitives.Ints;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.store.ReadResult;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: {@code window} holds every entry below {@code cursor}, except those that a caller has taken. An entry
  * that is added below the cursor joins the window, and a window that grows too large lowers the cursor.
  */
-public final class PagedIndex {
+public final class PagedIndex implements Preloadable {
     private static final int MIN_PAGE_ROWS = 4;
     public static final IndexEntry END = IndexEntry.createPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -77,6 +78,11 @@ public final class PagedIndex {
         this.toRowKey = toRowKey;
         cursor = minPosition;
         pageRows = getMinPageRows();
+    }
+
+    @Override
+    public int preloadMemory() {
+        return window.preloadMemory() + pageRows;
     }
 
     /** Declares that a new index has no entries, which saves its first scan. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -18,11 +19,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one shard that are in memory. {@link Row} states the invariant that keeps them consistent. */
-public final class RowCache {
+public final class RowCache implements Preloadable {
     private static final int EXPECTED_ROW_BYTES = 128;
 
     /** Rows that each have one pin until the commit {@code sequence} is released. */
-    private record WrittenRows(long sequence, List<Row> rows) {}
+    private record WrittenRows(long sequence, List<Row> rows) implements Preloadable {
+        @Override
+        public int preloadMemory() {
+            return rows.size();
+        }
+
+        @Override
+        public void addChildren(List<Preloadable> children) {
+            Preloader.addFirstChunk(rows, children);
+        }
+    }
 
     private final ShardStorage storage;
     private final CacheBudget budget;
@@ -32,10 +43,9 @@ public final class RowCache {
     private final Map<ByteString, Row> rowsByKey = new HashMap<>();
 
     private final List<Row> uncountedRows = new ArrayList<>();
-    private List<Row> changedRows = new ArrayList<>();
+    /** Null until the open batch changes a row, so that the list is in the processor's cache. */
+    private @Nullable List<Row> changedRows;
 
-    /** Encoded after the other rows, because the encoding of its tasks decides whether an ordering key needs a row. */
-    private List<Row> changedKeys = new ArrayList<>();
     /** In the order of their commits. The last belongs to the latest sealed batch that changed a row, until that is released. */
     private final ArrayDeque<WrittenRows> writtenRows = new ArrayDeque<>();
 
@@ -92,6 +102,23 @@ public final class RowCache {
     /** Returns null if the row is not in memory. It neither reads nor pins the row. */
     public @Nullable Row findRow(byte table, RowDigest digest) {
         return getTable(table).find(digest);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return uncountedRows.size()
+                + (writtenRows.peekLast() == null ? 0 : 1)
+                + (changedRows == null ? 0 : changedRows.size());
+    }
+
+    @Override
+    public void addChildren(List<Preloadable> children) {
+        if (changedRows != null) Preloader.addFirstChunk(changedRows, children);
+    }
+
+    /** Returns the rows that the next {@link #releaseCommit} unpins, or null. */
+    public @Nullable Preloadable findNextRelease() {
+        return writtenRows.peek();
     }
 
     /** Reads the memory with which {@link #findRow} begins. See {@link Preloader}. */
@@ -171,7 +198,8 @@ public final class RowCache {
         row.writeSequence = storage.tenure.getOpenSequence();
         row.countedBytes = 0;
         pin(row);
-        (row instanceof DigestRow keyed && keyed.getTable() == RowKeys.KEY ? changedKeys : changedRows).add(row);
+        if (changedRows == null) changedRows = new ArrayList<>();
+        changedRows.add(row);
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
     }
 
@@ -180,11 +208,7 @@ public final class RowCache {
         if (writtenRows.isEmpty() || writtenRows.element().sequence > sequence) return;
         List<Row> rows = writtenRows.remove().rows;
         for (int index = 0; index < rows.size(); index++) {
-            Preloader.preloadChunk(rows, index);
-            Preloader.preloadChunk(
-                    rows,
-                    index,
-                    row -> row instanceof DigestRow keyed ? preloadSlot(keyed.getTable(), keyed.digest) : 0);
+            if (index > 0) Preloader.preloadChunk(rows, index);
             unpin(rows.get(index));
         }
     }
@@ -206,18 +230,20 @@ public final class RowCache {
     public void encodeChanges(Mutations.Builder mutations) {
         for (Row row : uncountedRows) row.isUncounted = false;
         uncountedRows.clear();
-        if (changedRows.isEmpty() && changedKeys.isEmpty()) return;
-        List<Row> rows = new ArrayList<>(changedRows.size() + changedKeys.size());
-        writtenRows.add(new WrittenRows(storage.tenure.getOpenSequence(), rows));
-        encodeRows(changedRows, mutations, rows);
-        encodeRows(changedKeys, mutations, rows);
-        changedRows = new ArrayList<>(changedRows.size());
-        changedKeys = new ArrayList<>(changedKeys.size());
+        if (changedRows == null) return;
+        List<Row> pinnedRows = new ArrayList<>(changedRows.size());
+        writtenRows.add(new WrittenRows(storage.tenure.getOpenSequence(), pinnedRows));
+        // The encoding of its tasks decides whether an ordering key needs a row.
+        encodeRows(changedRows, /* selectsKeys= */ false, mutations, pinnedRows);
+        encodeRows(changedRows, /* selectsKeys= */ true, mutations, pinnedRows);
+        changedRows = null;
     }
 
-    private static void encodeRows(List<Row> rows, Mutations.Builder mutations, List<Row> pinnedRows) {
+    private static void encodeRows(
+            List<Row> rows, boolean selectsKeys, Mutations.Builder mutations, List<Row> pinnedRows) {
         for (int index = 0; index < rows.size(); index++) {
             Row row = rows.get(index);
+            if ((row instanceof DigestRow keyed && keyed.getTable() == RowKeys.KEY) != selectsKeys) continue;
             row.encodeChanges(mutations);
             // A leased task and its key mostly stay pinned beyond the commit, which then need not visit them.
             if (row.pinCount > 1 && row instanceof DigestRow) row.pinCount--;

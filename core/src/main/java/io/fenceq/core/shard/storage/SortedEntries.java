@@ -3,6 +3,7 @@ package io.fenceq.core.shard.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.IndexEntry;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A sorted set of index entries in one array. Nearly all join at the end and leave at the front, which moves none of the
  * others. A window's size bounds what any other change moves.
  */
-final class SortedEntries {
+final class SortedEntries implements Preloadable {
     private static final IndexEntry[] NO_ENTRIES = new IndexEntry[0];
     private static final int MIN_CAPACITY = 4;
     /** An array up to this capacity is kept when it becomes sparse, because a busy index fills it again at once. */
@@ -21,6 +22,11 @@ final class SortedEntries {
     private @Nullable IndexEntry[] entries = NO_ENTRIES;
     private int startIndex;
     private int endIndex;
+
+    @Override
+    public int preloadMemory() {
+        return entries.length;
+    }
 
     int size() {
         return endIndex - startIndex;

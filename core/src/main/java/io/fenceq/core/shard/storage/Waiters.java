@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.lease.Tenure;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** The requests of one shard that wait for a change. They hold no row, and nothing that they wait for depends on them. */
-public final class Waiters {
+public final class Waiters implements Preloadable {
     /** The waiters of all shards of an owner. Their limit leaves most of its pending requests to polls and other queries. */
     public static final class Budget {
         private int waiterCount;
@@ -27,6 +28,11 @@ public final class Waiters {
         this.tenure = tenure;
         this.context = context;
         this.budget = budget;
+    }
+
+    @Override
+    public int preloadMemory() {
+        return waitersByKey.size();
     }
 
     public int getMaxCount() {

@@ -1,0 +1,75 @@
+package io.fenceq.core.shard;
+
+import io.fenceq.core.call.NewTask;
+import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.environment.Preloader;
+import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.row.TaskRow;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Preloads the shards, tasks and partitions of a chunk of calls. With many queues, each of them is dozens of cache misses. See
+ * {@link Preloader}, and journal/cold-shards.md.
+ */
+public final class CallPreloader {
+    private CallPreloader() {}
+
+    /** Call before each element of a loop over {@code calls}, whose keys have their digests. */
+    public static void preloadChunk(List<ShardCall> calls, int startIndex, IntFunction<@Nullable Shard> findShard) {
+        if (startIndex % Preloader.CHUNK_SIZE != 0) return;
+        int count = Math.min(Preloader.CHUNK_SIZE, calls.size() - startIndex);
+        @Nullable Shard[] shards = new Shard[count];
+        @Nullable TaskRow[] tasks = new TaskRow[count];
+        @Nullable QueuePartition[] partitions = new QueuePartition[count];
+        int sum = 0;
+        // Each step has its own loop, because a long or dependent one keeps the cache misses from overlapping.
+        for (int index = 0; index < count; index++)
+            shards[index] = findShard.apply(calls.get(startIndex + index).shard);
+        for (int index = 0; index < count; index++) sum += preloadSlots(shards[index], calls.get(startIndex + index));
+        for (Shard shard : shards) sum += shard == null ? 0 : shard.preloadMemory();
+        for (int index = 0; index < count; index++)
+            tasks[index] = findTask(shards[index], calls.get(startIndex + index));
+        for (TaskRow task : tasks) sum += task == null ? 0 : task.preloadWithKey();
+        for (int index = 0; index < count; index++)
+            partitions[index] = findPartition(shards[index], calls.get(startIndex + index), tasks[index]);
+        for (QueuePartition partition : partitions) sum += partition == null ? 0 : partition.preloadWithSettings();
+        for (int index = 0; index < count; index++) sum += preloadLease(shards[index], tasks[index]);
+        Preloader.keepReads(sum);
+    }
+
+    /** Reads the slots of the tables and filters in which {@code call} looks up its rows. */
+    private static int preloadSlots(@Nullable Shard shard, ShardCall call) {
+        if (shard == null) return 0;
+        int sum = call.receipt == null ? 0 : preloadTaskSlots(shard, call.receipt.taskRow());
+        for (int index = 0; index < call.tasks.size(); index++) {
+            NewTask task = call.tasks.get(index);
+            RowDigest keyRow = task.getKeyRow();
+            sum += preloadTaskSlots(shard, task.getTaskRow());
+            if (keyRow != null) sum += shard.storage.rows.preloadSlot(RowKeys.KEY, keyRow);
+        }
+        return sum;
+    }
+
+    private static int preloadTaskSlots(Shard shard, RowDigest taskRow) {
+        return shard.storage.filters.preloadTask(taskRow) + shard.storage.rows.preloadSlot(RowKeys.TASK, taskRow);
+    }
+
+    private static @Nullable TaskRow findTask(@Nullable Shard shard, ShardCall call) {
+        if (shard == null || call.receipt == null) return null;
+        return (TaskRow) shard.storage.rows.findRow(RowKeys.TASK, call.receipt.taskRow());
+    }
+
+    private static @Nullable QueuePartition findPartition(
+            @Nullable Shard shard, ShardCall call, @Nullable TaskRow task) {
+        if (shard == null || (task == null && !call.isEnqueue())) return null;
+        return shard.partitions.findPartition(task == null ? call.getFirstQueueId() : task.record.queueId);
+    }
+
+    private static int preloadLease(@Nullable Shard shard, @Nullable TaskRow task) {
+        return shard == null || task == null ? 0 : shard.lifecycle.deadlines.preloadLease(task);
+    }
+}

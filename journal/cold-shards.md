@@ -13,11 +13,15 @@ The host had up to 15 cores of steal, so runs of real processes showed nothing. 
 before each step, and counts only the owner's thread CPU time. Two builds run in one JVM, in separate class loaders, and alternate at every step, so both meet the same noise.
 It has no sockets, no waiting tasks and no store timeouts.
 
+With 8 shards instead of 171, a task took 24.4 instead of 29.6 µs, and with 20 queues as well, 18.0. With three times the tasks per step, it took 23.8 instead of 30.0. So the shards,
+the partitions and the small batches each cost about a fifth, which is why fewer shards alone had shown no gain. The figures of different runs differ by up to a half, with the host's load.
+
 ## Changes
 
 | Change | Loop, µs per task: before; after |
 |---|---|
 | Preloading across shards, and the three small changes below | 35.3; 30.3 |
+| Retained index rows, and no young objects in partitions | 26.0; 25.5 |
 
 `CallPreloader` reads the shards, tasks and partitions of 32 calls in short loops. A store request does the same for all its commits before it encodes them, and again
 before it releases them. Earlier, preloading covered only the rows of one commit, and most commits have one task.
@@ -25,3 +29,16 @@ before it releases them. Earlier, preloading covered only the rows of one commit
 - A commit no longer takes a pooled buffer for its output. Each message is copied to an array of its own, which lies beside its recipient.
 - The lists of a commit's rows are created by its first change, instead of by the previous commit.
 - A partition's record is encoded without a builder.
+
+**The resident index.** A shard kept 128 idle partitions in the index that a takeover loads, and `peak` has 488 per shard. So a task of a rarely used queue put a row, and a sweep deleted it
+some seconds later: 0.36 mutations per task in the loop, and up to 1.0 in a cluster. They outlived the store's buffers, and such a mutation costs the three replicas about 5 µs instead of 0.45.
+Now a shard with fewer than 896 partitions leaves the row in place while the partition is cached, and the loop writes none. Its takeover scans all its partitions anyway, but now also parses the idle
+ones, whose first tasks then need no reads. That cost was not measured. A larger shard behaves as before, because its takeover reads three rows for each row of the index.
+
+| Option | Verdict |
+|---|---|
+| Keep all those partitions resident | Not built. Every survey would visit them. |
+| No index row for a partition whose tasks are all combined | Not built. It needs no limit, but each completion would write the shard's totals, and the takeover would have to find partitions through tasks. |
+
+**References in old partitions.** Two thirds of a young collection scanned the old generation's dirty cards, and a heap dump attributed most of them to partitions. Their totals are now
+primitive fields, the sets of partitions have no entry objects, and the window of a small ready index exists only while it has a task, in a dense table (`ReadyWindows`).

@@ -5,8 +5,6 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 /**
  * Limits the resident partitions that one owner has in memory. Above three quarters of the limit it releases idle ones,
@@ -21,7 +19,7 @@ final class PartitionBudget {
     /** The newest partitions stay, up to this fraction of the limit, so that they get their turn although leases pin all others. */
     private static final int PROTECTED_FRACTION_DIVISOR = 8;
 
-    private final Set<QueuePartition> partitions = new LinkedHashSet<>();
+    private final ObjectLinkedOpenHashSet<QueuePartition> partitions = new ObjectLinkedOpenHashSet<>();
 
     /** Released partitions, oldest first. Each has one pin for being here. */
     private final ObjectLinkedOpenHashSet<QueuePartition> cachedPartitions = new ObjectLinkedOpenHashSet<>();
@@ -60,15 +58,16 @@ final class PartitionBudget {
         partitions.remove(partition);
     }
 
-    /** Call it for a partition that has just been released, and is still pinned. */
-    void cacheIfUseful(QueuePartition partition) {
+    /** Call it for a partition that has just been released, and is still pinned. Returns whether it stays in memory. */
+    boolean cacheIfUseful(QueuePartition partition) {
         // The partitions of a wide group are too many to fit, and have the IdlePartitionCache.
         if (!partition.exists()
                 || partition.getPartitionCount() > 1
                 || partition.hasRateLimit()
-                || partitions.size() + cachedPartitions.size() >= maxCount) return;
+                || partitions.size() + cachedPartitions.size() >= maxCount) return false;
         partition.getStorage().rows.pin(partition);
         cachedPartitions.add(partition);
+        return true;
     }
 
     /** Call it when {@code partition} leaves memory. */
@@ -89,9 +88,8 @@ final class PartitionBudget {
     private void trimPartitions(int maxVisitCount) {
         excessAdditionCount = 0;
         for (int count = Math.min(maxVisitCount, partitions.size()); count > 0 && isNearlyFull(); count--) {
-            QueuePartition partition = partitions.iterator().next();
-            partitions.remove(partition);
-            partitions.add(partition);
+            QueuePartition partition = partitions.first();
+            partitions.addAndMoveToLast(partition);
             boolean isProtected = additionCount - partition.additionNumber < maxCount / PROTECTED_FRACTION_DIVISOR;
             if (partition.isIdle() || (partitions.size() > maxCount && !isProtected))
                 partition.partitions.evictIfUnused(partition);

@@ -10,6 +10,7 @@ public final class PartitionResources {
     final PermitPools permitPools;
     public final EvictedQueues evictedQueues;
     final PartitionBudget partitionBudget;
+    final ReadyWindows readyWindows = new ReadyWindows();
     final FairnessKeyCache fairnessKeys = new FairnessKeyCache();
 
     /** The size of all shards' {@link IdlePartitionCache}s. */

@@ -12,7 +12,6 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.proto.PartitionStatus;
-import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.ratelimit.PermitPools;
 import io.fenceq.core.ratelimit.ShardLeaseLimits;
@@ -50,20 +49,23 @@ public final class QueuePartition extends Row {
 
     private boolean hasDiscardedTaskKeys;
 
-    /** Maintained by {@link ResidentPartitions}. */
+    // Maintained by ResidentPartitions.
     boolean isResident;
+    boolean retainsIndexRow;
+    /** The value of its row of the resident index. */
+    final MutableTotals indexedTotals = new MutableTotals();
+    /** The totals at the time of loading or release, which those of the shard include. */
+    final MutableTotals unlistedTotals = new MutableTotals();
     /** The sequence of the commit that writes its row of the resident index. */
     long indexSequence;
     /** Maintained by {@link PartitionBudget}. */
     long additionNumber;
 
     private QueueDescriptor descriptor;
-    private byte @Nullable [] encodedQueueName;
+    private byte[] encodedQueueName = new byte[0];
     private long storedVersion;
     /** The descriptor differs from the stored one of the same version. */
     private boolean isDescriptorDirty;
-    /** The totals at the time of loading or release, which those of the shard include. */
-    private PartitionTotals countedTotals = PartitionTotals.getDefaultInstance();
 
     /** The descriptor with its labels, only until it is written. */
     private @Nullable QueueDescriptor pendingLabelCopy;
@@ -87,7 +89,6 @@ public final class QueuePartition extends Row {
 
     /** Returns {@link #getQueueName} of a partition that exists, in UTF-8. */
     public byte[] getEncodedQueueName() {
-        if (encodedQueueName == null) encodedQueueName = getQueueName().getBytes(UTF_8);
         return encodedQueueName;
     }
 
@@ -146,7 +147,8 @@ public final class QueuePartition extends Row {
 
     /** The task is no longer retried in this partition, or its failure count was reset. */
     public void removeBackoff(long taskId) {
-        longBackoffs = longBackoffs.withoutTask(taskId);
+        // Every store of a reference would make the next young collection scan this object.
+        if (longBackoffs != LongBackoffs.EMPTY) longBackoffs = longBackoffs.withoutTask(taskId);
     }
 
     public boolean hasDiscardedTaskKeys() {
@@ -200,7 +202,7 @@ public final class QueuePartition extends Row {
     void restoreIdle(QueueDescriptor storedDescriptor, IdlePartitionCache.IdleRecord record) {
         setStoredDescriptor(storedDescriptor);
         counters.restoreIdle(record);
-        countedTotals = computeTotals();
+        recordUnlistedTotals();
         markLoaded();
     }
 
@@ -213,7 +215,12 @@ public final class QueuePartition extends Row {
 
     /** Gives an absent partition its descriptor. Its rows are written with its first change. */
     public void create(QueueDescriptor firstDescriptor) {
-        descriptor = Labels.removeLabels(firstDescriptor);
+        replaceDescriptor(firstDescriptor);
+    }
+
+    private void replaceDescriptor(QueueDescriptor newDescriptor) {
+        descriptor = Labels.removeLabels(newDescriptor);
+        encodedQueueName = getQueueName().getBytes(UTF_8);
     }
 
     void setStoredDescriptor(QueueDescriptor storedDescriptor) {
@@ -227,17 +234,9 @@ public final class QueuePartition extends Row {
         partitions.resident.releasePartition(this);
     }
 
-    /** Ends the partition's residence, and returns its totals. */
-    PartitionTotals release() {
-        isResident = false;
-
-        countedTotals = computeTotals();
-        return countedTotals;
-    }
-
     @Override
     public void markChanged() {
-        if (!isResident) partitions.resident.addPartition(this, countedTotals);
+        if (!isResident) partitions.resident.addPartition(this);
         super.markChanged();
     }
 
@@ -249,7 +248,7 @@ public final class QueuePartition extends Row {
         QueueSettings oldSettings = getSettings();
         partitions.leaseLimits.removeLeases(descriptor, countTasks(TaskState.LEASED));
         partitions.leaseLimits.addExistingLeases(newDescriptor, countTasks(TaskState.LEASED));
-        descriptor = Labels.removeLabels(newDescriptor);
+        replaceDescriptor(newDescriptor);
         sharedDelay.onSettingsChanged(oldSettings);
         markChanged();
         readyTasks.onSettingsChanged(oldSettings);
@@ -283,7 +282,7 @@ public final class QueuePartition extends Row {
                 + readyTasks.preloadMemory()
                 + (sharedDelay.hasOutdatedDelays ? 1 : 0)
                 + (prepaidHandOuts.isEmpty() ? 0 : 1)
-                + (encodedQueueName == null ? 0 : encodedQueueName.length)
+                + encodedQueueName.length
                 + (int) (descriptor.getVersion() + storedVersion + group.getGroupId() + group.getTaskIdFloor())
                 + (group.hasFeed() ? 1 : 0)
                 + (int) settings.getLeaseMillis()
@@ -314,7 +313,7 @@ public final class QueuePartition extends Row {
         recentFailures = RecentFailures.decode(record, storage.tenure);
         longBackoffs = LongBackoffs.decode(record, storage.tenure);
         hasDiscardedTaskKeys = !record.hasHasDiscardedTaskKeys() || record.getHasDiscardedTaskKeys();
-        countedTotals = computeTotals();
+        recordUnlistedTotals();
     }
 
     @Override
@@ -371,16 +370,13 @@ public final class QueuePartition extends Row {
     @Override
     protected void onEvicted() {
         readyTasks.close();
+        partitions.resident.forgetPartition(this);
         partitions.removePartition(this);
     }
 
-    PartitionTotals computeTotals() {
+    void recordUnlistedTotals() {
         // The record can be read before the descriptor, so the partition may still look absent.
-        if (isDeleted()) return PartitionTotals.getDefaultInstance();
-        return PartitionTotals.newBuilder()
-                .setPartitionCount(1)
-                .setCompletedCount(countTasks(TaskState.COMPLETED))
-                .setCancelledCount(countTasks(TaskState.CANCELLED))
-                .build();
+        if (isDeleted()) unlistedTotals.setCounts(0, 0, 0);
+        else unlistedTotals.setCounts(1, countTasks(TaskState.COMPLETED), countTasks(TaskState.CANCELLED));
     }
 }

@@ -23,11 +23,13 @@ final class ReadyIndex implements Preloadable {
     private static final IndexEntry START = IndexEntry.createPosition(0, 0);
 
     private final QueuePartition partition;
+    private final ReadyWindows windows;
     private final byte table;
     private final long maxRank;
     private long taskCount;
     private IndexEntry minPosition = START;
-    private @Nullable PagedIndex entries;
+    private int windowSlot = ReadyWindows.NO_SLOT;
+    private boolean isClosed;
     // Their tasks are still ready, but were taken from entries. Those that have ended are removed lazily.
     private @Nullable PriorityQueue<PendingLease> waitingLeases;
 
@@ -40,10 +42,12 @@ final class ReadyIndex implements Preloadable {
         this.maxRank = maxRank;
         this.partition = partition;
         this.table = table;
+        windows = partition.partitions.resources.readyWindows;
     }
 
     @Override
     public int preloadMemory() {
+        PagedIndex entries = windows.findWindow(windowSlot);
         return entries == null ? 0 : entries.preloadMemory();
     }
 
@@ -59,10 +63,12 @@ final class ReadyIndex implements Preloadable {
     /** Returns the first entry that is not taken, or null if none is in memory. */
     @Nullable
     IndexEntry peekFirst() {
+        PagedIndex entries = windows.findWindow(windowSlot);
         return entries == null ? null : entries.peekFirst();
     }
 
     PagedIndex getEntries() {
+        PagedIndex entries = windows.findWindow(windowSlot);
         if (entries == null) {
             var storage = partition.getStorage();
             entries = new PagedIndex(
@@ -70,6 +76,7 @@ final class ReadyIndex implements Preloadable {
                     storage.resources.readyBudget,
                     this::toRowKey,
                     taskCount == 0 ? PagedIndex.END : minPosition);
+            if (!isClosed) windowSlot = windows.addWindow(entries);
         }
         return entries;
     }
@@ -83,8 +90,11 @@ final class ReadyIndex implements Preloadable {
 
     void removeTask(IndexEntry position) {
         checkState(taskCount > 0, "removing taskId=%s from an empty index", position.taskId());
-        getEntries().remove(position);
-        taskCount--;
+        PagedIndex entries = getEntries();
+        entries.remove(position);
+        if (--taskCount > 0 || !entries.isEmpty() || entries.hasGrown()) return;
+        if (IndexEntry.comparePositions(minPosition, START) != 0) minPosition = START;
+        discardWindow();
     }
 
     void addWaitingLease(PendingLease lease) {
@@ -96,6 +106,7 @@ final class ReadyIndex implements Preloadable {
 
     /** Returns a lower bound on the positions of all tasks. A new owner scans from there, past the tombstones of a drain. */
     IndexEntry findMinPosition() {
+        PagedIndex entries = windows.findWindow(windowSlot);
         if (entries == null || partition.isEvicted()) return minPosition;
         minPosition = taskCount == 0 ? START : entries.getMinPosition();
         if (waitingLeases == null) return minPosition;
@@ -143,7 +154,16 @@ final class ReadyIndex implements Preloadable {
     void close() {
         // The last commit of a hand-over is encoded after the entries are discarded.
         minPosition = findMinPosition();
-        if (entries != null) entries.discard();
+        isClosed = true;
+        discardWindow();
+    }
+
+    private void discardWindow() {
+        PagedIndex entries = windows.findWindow(windowSlot);
+        if (entries == null) return;
+        entries.discard();
+        windows.removeWindow(windowSlot);
+        windowSlot = ReadyWindows.NO_SLOT;
     }
 
     private byte[] toRowKey(IndexEntry position) {

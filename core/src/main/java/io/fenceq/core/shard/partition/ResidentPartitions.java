@@ -3,7 +3,6 @@ package io.fenceq.core.shard.partition;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
-import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.environment.Preloadable;
@@ -11,6 +10,7 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.store.Mutations;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,7 +23,10 @@ import java.util.Optional;
  * <p>Invariant: a partition that has a task, other than a completed or cancelled one, is resident. Every change makes a
  * partition resident, and idle ones beyond a small number are released in the background.
  *
- * <p>The shard's totals are {@link #storedTotals}, plus the change of each resident partition since it became so. A task
+ * <p>In a shard with few partitions, a released one retains its index row while {@link PartitionBudget} caches it. A takeover scans
+ * such a shard whole anyway, and the tasks of a rarely used queue then neither put nor delete that row.
+ *
+ * <p>The shard's totals are {@link #storedTotals}, plus the change of each partition since its index row was written. A task
  * therefore never rewrites the row of the totals.
  */
 public final class ResidentPartitions implements Preloadable {
@@ -40,15 +43,15 @@ public final class ResidentPartitions implements Preloadable {
     private final PartitionBudget budget;
     private final Timers.Timer sweepTimer;
 
-    /** Each partition's part of {@link #storedTotals}, in the order in which a sweep visits them. */
-    private final Map<QueuePartition, PartitionTotals> countedTotalsByPartition = new LinkedHashMap<>();
+    /** In the order in which a sweep visits them. */
+    private final ObjectLinkedOpenHashSet<QueuePartition> partitions = new ObjectLinkedOpenHashSet<>();
 
     /** The index rows of the open batch. An empty value deletes its row. */
     private final Map<Long, Optional<PartitionTotals>> changedRowsByQueueId = new LinkedHashMap<>();
 
-    private PartitionTotals storedTotals = PartitionTotals.getDefaultInstance();
-    /** The change of the evicted partitions since they became resident. */
-    private final PartitionTotals.Builder evictedChange = PartitionTotals.newBuilder();
+    private final MutableTotals storedTotals = new MutableTotals();
+    /** The change of the partitions that are evicted, or have retained their index rows. */
+    private final MutableTotals unlistedChange = new MutableTotals();
 
     private boolean areTotalsChanged;
     private boolean isRebuilding;
@@ -62,28 +65,34 @@ public final class ResidentPartitions implements Preloadable {
     }
 
     public Collection<QueuePartition> getPartitions() {
-        return countedTotalsByPartition.keySet();
+        return partitions;
     }
 
     /** Returns the totals of the stored partitions that are evicted or not resident. */
     public PartitionTotals computeOtherTotals() {
-        PartitionTotals.Builder totals = storedTotals.toBuilder();
-        addTotals(totals, evictedChange.build(), 1);
-        for (PartitionTotals counted : countedTotalsByPartition.values()) addTotals(totals, counted, -1);
-        return totals.build();
+        var totals = new MutableTotals();
+        totals.copyFrom(storedTotals);
+        totals.addTotals(unlistedChange, 1);
+        for (QueuePartition partition : partitions) totals.addTotals(partition.indexedTotals, -1);
+        return totals.toMessage();
     }
 
     public void loadTotals(PartitionTotals totals) {
-        storedTotals = totals;
+        storedTotals.copyFrom(totals);
     }
 
-    /** Adds a partition whose index row has the value {@code countedTotals}. */
-    public void loadPartition(QueuePartition partition, PartitionTotals countedTotals) {
+    /** Adds a partition whose index row has the value {@code indexedTotals}. */
+    public void loadPartition(QueuePartition partition, PartitionTotals indexedTotals) {
+        partition.indexedTotals.copyFrom(indexedTotals);
+        listPartition(partition);
+    }
+
+    private void listPartition(QueuePartition partition) {
         storage.rows.pin(partition);
         partition.isResident = true;
         budget.addPartition(partition);
-        countedTotalsByPartition.put(partition, countedTotals);
-        if (countedTotalsByPartition.size() <= getMaxIdleCount()) return;
+        partitions.add(partition);
+        if (partitions.size() <= getMaxIdleCount()) return;
         // A sweep can cost a commit, so it waits for several partitions.
         boolean isSweepDue = ++additionsSinceSweep > getMaxIdleCount() / 2;
         sweepTimer.scheduleWithin(isSweepDue ? SWEEP_INTERVAL_NANOS : SLOW_SWEEP_INTERVAL_NANOS);
@@ -99,44 +108,60 @@ public final class ResidentPartitions implements Preloadable {
     public void finishRebuild() {
         isRebuilding = false;
         areTotalsChanged = true;
-        if (!countedTotalsByPartition.isEmpty()) storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
+        if (!partitions.isEmpty()) storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
     }
 
-    /** {@code countedTotals} is what the totals include of {@code partition}. */
-    public void addPartition(QueuePartition partition, PartitionTotals countedTotals) {
+    /** Adds a partition that the totals do not include, while the index is rebuilt. */
+    public void addUncountedPartition(QueuePartition partition) {
+        loadPartition(partition, PartitionTotals.getDefaultInstance());
+        changeIndexRow(partition, Optional.of(PartitionTotals.getDefaultInstance()));
+    }
+
+    /** Call with the first change of a partition since it was read or released. */
+    void addPartition(QueuePartition partition) {
         checkState(!partition.isEvicted(), "changing the evicted partition of queueId=%s", partition.getQueueId());
-        loadPartition(partition, countedTotals);
-        changeIndexRow(partition, Optional.of(countedTotals));
+        if (partition.retainsIndexRow) {
+            partition.retainsIndexRow = false;
+            addChange(unlistedChange, partition, -1);
+        } else {
+            partition.indexedTotals.copyFrom(partition.unlistedTotals);
+            changeIndexRow(partition, Optional.of(partition.indexedTotals.toMessage()));
+        }
+        listPartition(partition);
     }
 
     /** Removes a partition from memory, but not from the index. Only its residence pins it. */
     void evictPartition(QueuePartition partition) {
-        addTotals(evictedChange, partition.computeTotals(), 1);
-        addTotals(evictedChange, requireNonNull(countedTotalsByPartition.remove(partition)), -1);
-        budget.removePartition(partition);
+        unlistPartition(partition);
+        addChange(unlistedChange, partition, 1);
         storage.rows.unpin(partition);
         // Not earlier, or IdlePartitionCache would record the partition.
         partition.isResident = false;
     }
 
-    /** Undoes {@link #evictPartition}. */
-    void reloadPartition(QueuePartition partition, PartitionTotals countedTotals) {
-        addTotals(evictedChange, partition.computeTotals(), -1);
-        addTotals(evictedChange, countedTotals, 1);
-        loadPartition(partition, countedTotals);
+    /** Undoes {@link #evictPartition}, for a partition that has just been read. */
+    void reloadPartition(QueuePartition partition, PartitionTotals indexedTotals) {
+        partition.recordUnlistedTotals();
+        loadPartition(partition, indexedTotals);
+        addChange(unlistedChange, partition, -1);
     }
 
     /** Removes an idle or deleted partition. */
     void releasePartition(QueuePartition partition) {
-        PartitionTotals.Builder totals = storedTotals.toBuilder();
-        addTotals(totals, requireNonNull(countedTotalsByPartition.remove(partition)), -1);
-        addTotals(totals, partition.release(), 1);
-        storedTotals = totals.build();
-        areTotalsChanged = true;
-        changeIndexRow(partition, Optional.empty());
-        budget.removePartition(partition);
-        budget.cacheIfUseful(partition);
+        unlistPartition(partition);
+        partition.isResident = false;
+        partition.retainsIndexRow = budget.cacheIfUseful(partition) && hasFewPartitions();
+        if (partition.retainsIndexRow) addChange(unlistedChange, partition, 1);
+        else deleteIndexRow(partition);
         storage.rows.unpin(partition);
+    }
+
+    /** Call when {@code partition} leaves memory. */
+    void forgetPartition(QueuePartition partition) {
+        if (!partition.retainsIndexRow || !operations.isShardOpen()) return;
+        partition.retainsIndexRow = false;
+        addChange(unlistedChange, partition, -1);
+        deleteIndexRow(partition);
     }
 
     @Override
@@ -147,7 +172,7 @@ public final class ResidentPartitions implements Preloadable {
     public void encodeChanges(Mutations.Builder mutations) {
         if (areTotalsChanged) {
             if (isRebuilding) mutations.delete(RowKeys.forPartitionTotals());
-            else storage.resources.rowEncoder.putRow(mutations, RowKeys.forPartitionTotals(), storedTotals);
+            else storage.resources.rowEncoder.putRow(mutations, RowKeys.forPartitionTotals(), storedTotals.toMessage());
             areTotalsChanged = false;
         }
         if (changedRowsByQueueId.isEmpty()) return;
@@ -168,22 +193,39 @@ public final class ResidentPartitions implements Preloadable {
         additionsSinceSweep = 0;
         int visitCount = 0;
         int releasedCount = 0;
-        int maxVisitCount =
-                operations.isShardOpen() ? Math.min(MAX_VISITS_PER_SWEEP, countedTotalsByPartition.size()) : 0;
-        for (; visitCount < maxVisitCount && countedTotalsByPartition.size() > getMaxIdleCount(); visitCount++) {
-            QueuePartition partition = getPartitions().iterator().next();
+        int maxVisitCount = operations.isShardOpen() ? Math.min(MAX_VISITS_PER_SWEEP, partitions.size()) : 0;
+        for (; visitCount < maxVisitCount && partitions.size() > getMaxIdleCount(); visitCount++) {
+            QueuePartition partition = partitions.first();
             if (partition.isIdle()) {
                 releasePartition(partition);
                 releasedCount++;
             } else {
-                countedTotalsByPartition.put(partition, requireNonNull(countedTotalsByPartition.remove(partition)));
+                partitions.addAndMoveToLast(partition);
             }
         }
         storage.tenure.sealBatchIfFull();
-        if (countedTotalsByPartition.size() > getMaxIdleCount()) {
+        if (partitions.size() > getMaxIdleCount()) {
             sweepTimer.scheduleWithin(
                     4 * releasedCount > MAX_VISITS_PER_SWEEP ? SWEEP_INTERVAL_NANOS : SLOW_SWEEP_INTERVAL_NANOS);
         }
+    }
+
+    private void unlistPartition(QueuePartition partition) {
+        checkState(partitions.remove(partition), "queueId=%s is not resident", partition.getQueueId());
+        budget.removePartition(partition);
+        partition.recordUnlistedTotals();
+    }
+
+    /** Leaves room in the first page of a takeover for the other rows that precede the partitions. */
+    private boolean hasFewPartitions() {
+        long maxPartitionCount = storedTotals.partitionCount + unlistedChange.partitionCount + partitions.size();
+        return maxPartitionCount < storage.context.options.maxPageRows() - getMaxIdleCount();
+    }
+
+    private void deleteIndexRow(QueuePartition partition) {
+        addChange(storedTotals, partition, 1);
+        areTotalsChanged = true;
+        changeIndexRow(partition, Optional.empty());
     }
 
     private int getMaxIdleCount() {
@@ -196,9 +238,9 @@ public final class ResidentPartitions implements Preloadable {
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
     }
 
-    private static void addTotals(PartitionTotals.Builder sum, PartitionTotals addend, int sign) {
-        sum.setPartitionCount(sum.getPartitionCount() + sign * addend.getPartitionCount())
-                .setCompletedCount(sum.getCompletedCount() + sign * addend.getCompletedCount())
-                .setCancelledCount(sum.getCancelledCount() + sign * addend.getCancelledCount());
+    /** Adds the change of {@code partition} from its index row to the time at which it left {@link #partitions}. */
+    private static void addChange(MutableTotals sum, QueuePartition partition, int sign) {
+        sum.addTotals(partition.unlistedTotals, sign);
+        sum.addTotals(partition.indexedTotals, -sign);
     }
 }

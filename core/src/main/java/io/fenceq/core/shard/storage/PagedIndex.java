@@ -115,6 +115,11 @@ public final class PagedIndex implements Preloadable {
         return window.isEmpty() && isComplete();
     }
 
+    /** Returns whether the window's array is larger than that of a new index. */
+    public boolean hasGrown() {
+        return window.hasGrown();
+    }
+
     /** Returns the first entry, or null if the index is empty or needs {@link #loadPage}. */
     public @Nullable IndexEntry peekFirst() {
         return window.isEmpty() ? null : window.get(0);

@@ -36,6 +36,10 @@ final class SortedEntries implements Preloadable {
         return startIndex == endIndex;
     }
 
+    boolean hasGrown() {
+        return entries.length > MIN_CAPACITY;
+    }
+
     IndexEntry get(int index) {
         return requireNonNull(entries[startIndex + index]);
     }

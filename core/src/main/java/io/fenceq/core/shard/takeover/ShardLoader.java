@@ -223,7 +223,7 @@ public final class ShardLoader {
         if (countedTotals != null) {
             shard.partitions.resident.loadPartition(partition, countedTotals);
         } else {
-            shard.partitions.resident.addPartition(partition, PartitionTotals.getDefaultInstance());
+            shard.partitions.resident.addUncountedPartition(partition);
             shard.tenure.sealBatchIfFull();
         }
     }

@@ -48,6 +48,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Priorities](priorities.md) | Urgent queues first, and inheritance along an ordering key |
 | [Concurrency limits](concurrency-limits.md) | An exact limit on leased tasks over all partitions |
 | [Overload](overload.md) | The earlier designs of admission control |
+| [Retry storms on many streams](retry-storms.md) | Taking back flow-control windows, and resuming streams in turn |
 | [Admission control](admission-control.md) | Fair queueing by cost, and three designs of its window |
 | [Late leases](late-leases.md) | Why a saturated owner completed fewer tasks than below its limit |
 | [Memory limits](memory-limits.md) | Valid requests that exhausted the heap |

@@ -20,6 +20,7 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [Partitions with leases under a limit were never evicted](limited-leases-never-evicted.md)
 - [Producers that retried without a budget kept brokers overloaded](unlimited-retries.md)
 - [Refused batches were not delayed](refused-batches-not-delayed.md)
+- [A retry storm on many streams outlasted its cause](retry-storm-on-many-streams.md)
 - [Retries in a group with a feed used up the disk reserve](feed-uses-up-disk-reserve.md)
 - [Splits beside a backlog exhausted the heap](splits-copy-shard-filters.md)
 - [Starved CPUs: a drained leader, low throughput, and no progress](starved-cpus.md)

@@ -9,4 +9,4 @@ A stream's batch with different problems is therefore still answered at once, bu
 
 **Test.** `OverloadTest.delaysExcessRefusalsOfBatches`.
 
-**Still open.** The budget of a stream is its own, so many streams multiply it: `pausesProducersThatExceedTheRefusalBudgetOnlyTogether` is an expected failure.
+The budget of a stream is its own, so many streams multiplied it. That is [another bug](retry-storm-on-many-streams.md).

@@ -19,7 +19,6 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.protocol.v1.TaskCounts;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -238,8 +237,7 @@ class OverloadTest {
         broker.advanceMillis(50);
 
         assertTrue(link.inputWindows.contains(64 << 10), "the gateway does not lag");
-        KnownIssue.expectFailure(
-                "no stream was paused", () -> assertTrue(link.inputWindows.contains(0), "no stream was paused"));
+        assertTrue(link.inputWindows.contains(0), "no stream was paused");
     }
 
     @Test

@@ -48,6 +48,9 @@ public interface Link<F> {
         return 0;
     }
 
+    /** Takes back the window that the other side was granted, or restores it. Does nothing on a link that cannot. */
+    default void setInputSuspended(boolean isSuspended) {}
+
     /** Closes the connection after the queued frames. This side's listener gets no further call. */
     void close();
 }

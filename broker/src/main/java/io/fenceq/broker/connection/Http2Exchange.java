@@ -43,6 +43,7 @@ public final class Http2Exchange extends Exchange {
     private final Http2Stream stream;
     private final Http2Headers requestHeaders;
     private @Nullable DataListener dataListener;
+    private int maxInputWindowBytes = Integer.MAX_VALUE;
 
     Http2Exchange(Http2Handler handler, ChannelHandlerContext context, Http2Stream stream, Http2Headers headers) {
         super(
@@ -87,14 +88,26 @@ public final class Http2Exchange extends Exchange {
 
     /** Limits the window that {@link #acknowledgeInput} restores. That of the connection, and so of its other calls, stays. */
     public void limitInputWindow(int maxBytes) {
+        maxInputWindowBytes = maxBytes;
+        updateInputWindow();
+    }
+
+    /** Call it also after a change of the initial window, which neither keeps the limit nor renews a used window. */
+    void updateInputWindow() {
         Http2LocalFlowController inputWindows = handler.decoder().flowController();
-        int delta = Math.min(maxBytes, inputWindows.initialWindowSize()) - inputWindows.initialWindowSize(stream);
+        int delta = Math.min(maxInputWindowBytes, inputWindows.initialWindowSize())
+                - inputWindows.initialWindowSize(stream);
         try {
             inputWindows.incrementWindowSize(stream, delta);
-            if (delta > 0) handler.scheduleFlush(context);
+            if (delta >= 0) handler.scheduleFlush(context);
         } catch (Http2Exception e) {
             handler.onError(context, /* outbound= */ false, e);
         }
+    }
+
+    /** Takes back the client's window, or restores it. HTTP/2 can do so only for all calls of a connection, so it needs this to be the only one. */
+    public void setInputSuspended(boolean isSuspended) {
+        handler.setInputSuspended(context, isSuspended && !sharesConnection());
     }
 
     public boolean hasSentHeaders() {

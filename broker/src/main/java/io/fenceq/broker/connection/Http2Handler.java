@@ -43,6 +43,7 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     private final Consumer<Exchange> service;
     private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
+    private boolean isInputSuspended;
     private boolean isFlushScheduled;
 
     private Http2Handler(
@@ -94,6 +95,15 @@ final class Http2Handler extends Http2ConnectionHandler {
         });
     }
 
+    /** Changes the initial window, which also changes the window of each open stream by the difference. */
+    void setInputSuspended(ChannelHandlerContext context, boolean isSuspended) {
+        if (isInputSuspended == isSuspended) return;
+        isInputSuspended = isSuspended;
+        var settings = new Http2Settings().initialWindowSize(isSuspended ? 0 : WINDOW_BYTES);
+        encoder().writeSettings(context, settings, context.newPromise());
+        scheduleFlush(context);
+    }
+
     /** With the highest stream ID, the calls that the client starts before it reads the frame are still served. */
     void sendGoAway(ChannelHandlerContext context) {
         if (connection().goAwaySent()) return;
@@ -111,6 +121,7 @@ final class Http2Handler extends Http2ConnectionHandler {
                 throw Http2Exception.streamError(
                         streamId, Http2Error.PROTOCOL_ERROR, "a request needs :method and :path");
             }
+            setInputSuspended(context, false);
             exchange = new Http2Exchange(this, context, stream, headers);
             stream.setProperty(exchangeKey, exchange);
             exchange.start(service, Exchange.estimateHeadBytes(exchange.target, headers.iterator()));
@@ -139,6 +150,15 @@ final class Http2Handler extends Http2ConnectionHandler {
             clientConnection.markInputDecoded();
             Http2Exchange exchange = connection().stream(streamId).getProperty(exchangeKey);
             return padding + (exchange == null ? data.readableBytes() : exchange.receiveFrame(data, isLast));
+        }
+
+        @Override
+        public void onSettingsAckRead(ChannelHandlerContext context) throws Http2Exception {
+            connection().forEachActiveStream(stream -> {
+                Http2Exchange exchange = stream.getProperty(exchangeKey);
+                if (exchange != null) exchange.updateInputWindow();
+                return true;
+            });
         }
 
         @Override

@@ -123,6 +123,10 @@ final class GrpcCall {
         if (!exchange.isEnded()) exchange.limitInputWindow(maxBytes);
     }
 
+    void setInputSuspended(boolean isSuspended) {
+        if (!exchange.isEnded()) exchange.setInputSuspended(isSuspended);
+    }
+
     int getBufferedBytes() {
         return input.getBufferedBytes();
     }

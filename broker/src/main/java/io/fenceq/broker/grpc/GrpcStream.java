@@ -220,6 +220,11 @@ final class GrpcStream implements GrpcCall.Listener {
         }
 
         @Override
+        public void setInputSuspended(boolean isSuspended) {
+            call.setInputSuspended(isSuspended);
+        }
+
+        @Override
         public void close() {
             listener = null;
             endOutput();

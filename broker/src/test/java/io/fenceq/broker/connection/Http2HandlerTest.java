@@ -142,9 +142,7 @@ class Http2HandlerTest {
 
     @Test
     void limitsInputWindowOfOneStreamButNotOfItsConnection() throws Exception {
-        ByteBuf acknowledgement = Unpooled.buffer();
-        Http2CodecUtil.writeFrameHeader(acknowledgement, 0, Http2FrameTypes.SETTINGS, new Http2Flags().ack(true), 0);
-        connection.channel.writeInbound(acknowledgement);
+        acknowledgeSettings();
         Http2Exchange exchange = openStream(1);
         exchange.setDataListener((data, isLast) -> exchange.acknowledgeInput(data.readableBytes()));
         connection.readOutput();
@@ -157,6 +155,38 @@ class Http2HandlerTest {
         assertEquals(Map.of(1, 1_000), readWindowUpdates());
         exchange.limitInputWindow(Integer.MAX_VALUE);
         assertEquals(Map.of(1, (1 << 20) - 1_000), readWindowUpdates());
+    }
+
+    @Test
+    void takesBackTheWindowOfASuspendedStreamUntilAnotherStreamOpens() throws Exception {
+        Http2Exchange exchange = openStream(1);
+        connection.readOutput();
+
+        exchange.setInputSuspended(true);
+        assertEquals(List.of(0), readInitialWindows());
+        openStream(3);
+        assertEquals(List.of(1 << 20), readInitialWindows());
+        exchange.setInputSuspended(true);
+        assertEquals(List.of(), readInitialWindows());
+    }
+
+    @Test
+    void renewsAUsedWindowAfterASuspension() throws Exception {
+        acknowledgeSettings();
+        Http2Exchange exchange = openStream(1);
+        exchange.setDataListener((data, isLast) -> exchange.acknowledgeInput(data.readableBytes()));
+        exchange.limitInputWindow(0);
+        for (int count = 0; count < 64; count++)
+            sendFrame(Http2FrameTypes.DATA, 1, Unpooled.wrappedBuffer(new byte[16 << 10]));
+        exchange.setInputSuspended(true);
+        acknowledgeSettings();
+        connection.readOutput();
+
+        exchange.setInputSuspended(false);
+        exchange.limitInputWindow(1_000);
+        acknowledgeSettings();
+
+        assertEquals(Map.of(1, 1_000), readWindowUpdates());
     }
 
     @Test
@@ -341,6 +371,19 @@ class Http2HandlerTest {
 
     private void sendFrame(byte type, int streamId, ByteBuf payload) {
         connection.channel.writeInbound(encodeFrame(type, streamId, payload));
+    }
+
+    private void acknowledgeSettings() {
+        ByteBuf acknowledgement = Unpooled.buffer();
+        Http2CodecUtil.writeFrameHeader(acknowledgement, 0, Http2FrameTypes.SETTINGS, new Http2Flags().ack(true), 0);
+        connection.channel.writeInbound(acknowledgement);
+    }
+
+    /** Each of these frames has only that setting. */
+    private List<Integer> readInitialWindows() {
+        return readFrames(Http2FrameTypes.SETTINGS).stream()
+                .map(frame -> frame.payload.getInt(Short.BYTES))
+                .toList();
     }
 
     private Map<Integer, Integer> readWindowUpdates() {

@@ -59,6 +59,9 @@ final class ClientStream implements SessionStream, ClientListener {
     /** go_away waits this long for the hand-outs that are on their way. A later one becomes a lease notice. */
     private static final int CHECKS_BEFORE_GO_AWAY = 2;
 
+    private static final Response SUSPENSION_REFUSAL =
+            Problems.createResponse(ErrorCode.OVERLOADED, "the stream was suspended for its retries");
+
     final Gateway gateway;
     final Principal principal;
     final CallerStatus callerStatus = new CallerStatus();
@@ -92,7 +95,7 @@ final class ClientStream implements SessionStream, ClientListener {
         this.principal = principal;
         connectionId = link.getConnectionId() == 0 ? --gateway.lastUnsharedConnectionId : link.getConnectionId();
         delay = new StreamDelay(gateway.context.getNanos() / MILLISECOND);
-        inputThrottle = new InputThrottle(link, gateway.router.pauses);
+        inputThrottle = new InputThrottle(link, gateway.inputScheduler);
         writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
         append(FrameWriter.SMALL_MESSAGE_BYTES)
                 .setClusterId(gateway.announcedClusterId)
@@ -174,6 +177,7 @@ final class ClientStream implements SessionStream, ClientListener {
         if (isClosed) return;
         isClosed = true;
         callerStatus.markDisconnected();
+        inputThrottle.disableThrottling();
         if (refusalPacer != null) refusalPacer.sendAllRefusals();
         if (deferredResponseCount > 0) startFrame(/* isUrgent= */ false);
         writer.close();
@@ -248,11 +252,14 @@ final class ClientStream implements SessionStream, ClientListener {
             if (isLate && hasUnavailableResult(response)) sendGoAway();
             if (producerHints != null) producerHints.recordResponse(request, response);
             inputThrottle.recordResponse(request, response);
-            if (refusalPacer == null && Enqueues.countTasks(request) > 0)
-                refusalPacer = new RefusalPacer(this::sendResponse);
-            if (refusalPacer == null) sendResponse(request.getId(), response);
-            else refusalPacer.sendResponse(request, response, gateway.context.getNanos());
+            if (refusalPacer == null && Enqueues.countTasks(request) == 0) sendResponse(request.getId(), response);
+            else getOrCreateRefusalPacer().sendResponse(request, response, gateway.context.getNanos());
         };
+    }
+
+    private RefusalPacer getOrCreateRefusalPacer() {
+        if (refusalPacer == null) refusalPacer = new RefusalPacer(this::sendResponse, inputThrottle::isSuspended);
+        return refusalPacer;
     }
 
     /** Call it before the response to a {@link StreamCall} that has enqueued a task. */
@@ -325,9 +332,19 @@ final class ClientStream implements SessionStream, ClientListener {
     private void submitEncoded(EncodedRequest request) {
         boolean isEnqueue = request.getQueue() != null;
         if (!isEnqueue && session == null) inputThrottle.disableThrottling();
+        if (isEnqueue && !inputThrottle.admitEnqueue()) {
+            refuseUnread(request.getId(), request.hasTimeout());
+            return;
+        }
         boolean isRetrySample = isEnqueue && inputThrottle.detectsRetries() && Enqueues.isSampled(request.getTaskKey());
         if (!isFrameLate() && !isRetrySample && StreamCall.tryStart(this, request)) pendingRequestCount++;
         else submit(request.toMessage());
+    }
+
+    private void refuseUnread(long id, boolean hasTimeout) {
+        gateway.countRefusal();
+        if (hasTimeout) sendResponse(id, SUSPENSION_REFUSAL);
+        else getOrCreateRefusalPacer().addRefusal(id, SUSPENSION_REFUSAL.getProblem(), 0, gateway.context.getNanos());
     }
 
     private boolean isFrameLate() {
@@ -338,6 +355,12 @@ final class ClientStream implements SessionStream, ClientListener {
         long id = request.getId();
         switch (request.getOperationCase()) {
             case LEASE_TASKS, COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE -> inputThrottle.disableThrottling();
+            case ENQUEUE_TASK, ENQUEUE_TASKS -> {
+                if (!inputThrottle.admitEnqueue()) {
+                    refuseUnread(id, request.hasTimeoutMillis());
+                    return;
+                }
+            }
             default -> {}
         }
         if (!request.hasLeaseTasks()) {

@@ -70,6 +70,7 @@ public final class Gateway implements Role {
     private final FrameWriter.Outbox outbox;
     final PendingRequestLimit admission;
     final QueueShares queueShares;
+    final InputScheduler inputScheduler;
     private final UnaryRefusalPacer refusalPacer;
     private final QueueRequests queueRequests;
     private final GroupRequests groupRequests;
@@ -121,6 +122,7 @@ public final class Gateway implements Role {
                 : identity.gateways.get(0).routedStreamsBySelectors;
         pools = new WorkerPools(router, directory, outputBudget);
         router.setListener(pools);
+        inputScheduler = new InputScheduler(context, router.pauses, queueShares::countTasks);
         advertisedOwners = new AdvertisedOwners(router.membership, context.layout.getShardCount());
 
         queueRequests = new QueueRequests(router, directory);

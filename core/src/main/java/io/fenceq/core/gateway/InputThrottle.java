@@ -1,6 +1,7 @@
 package io.fenceq.core.gateway;
 
-import io.fenceq.core.gateway.routing.PauseDetector;
+import static io.fenceq.core.common.Context.MILLISECOND;
+
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.v1.Request;
@@ -11,7 +12,7 @@ import io.fenceq.protocol.v1.Response;
  * A client that retries after its own timeout does not wait for refusals, so {@link RefusalPacer} cannot slow it.
  *
  * <p>Received requests are still read at once. If they waited in a full window, their callers would time out before any
- * of them had started.
+ * of them had started. If many streams retry, the {@link InputScheduler} also suspends them.
  */
 final class InputThrottle {
     static final int THROTTLED_WINDOW_BYTES = 64 << 10;
@@ -19,8 +20,26 @@ final class InputThrottle {
     private static final int MAX_EXCESS_TASKS = 50;
     private static final int CHECKS_BEFORE_FULL_WINDOW = 5;
 
+    /** A stream is retrying if it has this many more wasted tasks than successes, halved for each 100 ms of their age. */
+    private static final int MIN_RETRYING_SCORE = 3;
+
+    private static final long SCORE_HALF_LIFE_NANOS = 100 * MILLISECOND;
+
+    /** What a client has buffered during a suspension arrives first. Its callers have probably timed out and retried. */
+    private static final long DISCARDING_NANOS = 50 * MILLISECOND;
+
+    private static final long MAX_BUFFER_ARRIVAL_NANOS = 1_000 * MILLISECOND;
+
+    private enum State {
+        OPEN,
+        SUSPENDED,
+        /** No enqueue has arrived since the suspension ended. */
+        RESUMED,
+        DISCARDING
+    }
+
     private final Link<?> link;
-    private final PauseDetector pauses;
+    private final InputScheduler scheduler;
     private final RefusalBudget budget = new RefusalBudget();
     private final RetryDetector retryDetector = new RetryDetector();
     private int remainingThrottledChecks;
@@ -34,14 +53,23 @@ final class InputThrottle {
     /** Of the tasks without a timeout since the last check: the refused and retried ones, less the others. */
     private int excessCount;
 
-    InputThrottle(Link<?> link, PauseDetector pauses) {
+    private State state = State.OPEN;
+    private long stateEndNanos;
+    private int retryingScore;
+    private long scorePeriod;
+    private long countedPeriod = Long.MIN_VALUE;
+
+    InputThrottle(Link<?> link, InputScheduler scheduler) {
         this.link = link;
-        this.pauses = pauses;
+        this.scheduler = scheduler;
     }
 
-    /** For the stream of a worker, whose completions and credits must not wait behind enqueues. */
+    /** For the stream of a worker, whose completions and credits must not wait behind enqueues, or one that is closed. */
     void disableThrottling() {
+        if (isDisabled) return;
         isDisabled = true;
+        scheduler.resumeStream(this);
+        state = State.OPEN;
         remainingThrottledChecks = 0;
         updateWindow();
     }
@@ -70,7 +98,50 @@ final class InputThrottle {
         budget.recordRefusals(refusedCount);
         if (!hasTimeout)
             excessCount += refusedCount - newCount + (hasRetried && !hasClientClock ? duplicateCount : -duplicateCount);
+        int retriedCount = hasRetried && !hasClientClock ? duplicateCount : 0;
+        recordWaste(newCount + duplicateCount - retriedCount, refusedCount + retriedCount);
         updateWindow();
+    }
+
+    private void recordWaste(int successCount, int wastedCount) {
+        boolean isSuspendable = !hasClientClock && !isDisabled;
+        scheduler.recordTasks(successCount, isSuspendable ? wastedCount : 0);
+        if (!isSuspendable || (retryingScore == 0 && wastedCount == 0)) return;
+        long period = scheduler.getNanos() / SCORE_HALF_LIFE_NANOS;
+        retryingScore >>= (int) Math.min(period - scorePeriod, Integer.SIZE - 1);
+        scorePeriod = period;
+        retryingScore = Math.max(0, retryingScore + wastedCount - successCount);
+        if (retryingScore < MIN_RETRYING_SCORE || wastedCount == 0 || isSuspended()) return;
+        if (countedPeriod != period) scheduler.countRetryingStream();
+        countedPeriod = period;
+        if (!scheduler.trySuspend(this)) return;
+        state = State.SUSPENDED;
+        hasRetried = true;
+        link.setInputSuspended(true);
+    }
+
+    boolean isSuspended() {
+        return state == State.SUSPENDED;
+    }
+
+    void resumeInput() {
+        state = State.RESUMED;
+        stateEndNanos = scheduler.getNanos() + MAX_BUFFER_ARRIVAL_NANOS;
+        retryingScore = 0;
+        link.setInputSuspended(false);
+        updateWindow();
+    }
+
+    /** Returns false if an enqueue that arrives now must be refused unread. Such a refusal is not recorded here. */
+    boolean admitEnqueue() {
+        if (state == State.OPEN || isSuspended()) return state == State.OPEN;
+        if (scheduler.getNanos() >= stateEndNanos) {
+            state = State.OPEN;
+        } else if (state == State.RESUMED) {
+            state = State.DISCARDING;
+            stateEndNanos = scheduler.getNanos() + DISCARDING_NANOS;
+        }
+        return state == State.OPEN;
     }
 
     /** Call it every 100 ms. It ends a pause. */
@@ -83,13 +154,15 @@ final class InputThrottle {
     }
 
     private void updateWindow() {
-        boolean isEnabled = !isDisabled && pauses.isLagging();
+        boolean isEnabled = !isDisabled && scheduler.isLagging();
         boolean isPaused = isEnabled && !budget.hasPermits();
         if (isPaused || (isEnabled && excessCount > MAX_EXCESS_TASKS)) {
             remainingThrottledChecks = CHECKS_BEFORE_FULL_WINDOW;
             hasRetried = true;
         }
-        int newWindowBytes = isPaused ? 0 : remainingThrottledChecks > 0 ? THROTTLED_WINDOW_BYTES : Integer.MAX_VALUE;
+        int newWindowBytes = isPaused || isSuspended()
+                ? 0
+                : remainingThrottledChecks > 0 ? THROTTLED_WINDOW_BYTES : Integer.MAX_VALUE;
         if (newWindowBytes == windowBytes) return;
         windowBytes = newWindowBytes;
         link.limitInputWindow(windowBytes);

@@ -61,6 +61,10 @@ final class QueueShares {
         return Enqueues.isSampled(enqueue) && tasks.hasHalfOfReserve() && bytes.hasHalfOfReserve();
     }
 
+    long countTasks() {
+        return tasks.amount;
+    }
+
     void add(Request request) {
         update(request, 1);
     }

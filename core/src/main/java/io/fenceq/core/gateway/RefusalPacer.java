@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Delays the refusals of a stream that has far more of them than successes. A client that retries at once would otherwise
@@ -26,6 +27,9 @@ final class RefusalPacer {
 
     private final Sender sender;
 
+    /** While it is true, each refusal waits for the longest delay. */
+    private final BooleanSupplier isSuspended;
+
     // The delayed refusals, which mostly share their problems. An object for each would lengthen every young
     // collection.
     private final ArrayDeque<Problem> problems = new ArrayDeque<>(1);
@@ -36,7 +40,8 @@ final class RefusalPacer {
 
     private final RefusalBudget budget = new RefusalBudget();
 
-    RefusalPacer(Sender sender) {
+    RefusalPacer(Sender sender, BooleanSupplier isSuspended) {
+        this.isSuspended = isSuspended;
         this.sender = sender;
     }
 
@@ -46,15 +51,21 @@ final class RefusalPacer {
             budget.recordSuccesses(1);
         } else if (RefusalBudget.isDelayable(request, response)
                 && results.stream().allMatch(result -> result.equals(results.get(0)))) {
-            problems.add(
-                    results.isEmpty() ? response.getProblem() : results.get(0).getProblem());
-            resultCounts.enqueue(results.size());
-            requestIds.enqueue(request.getId());
-            dueNanos.enqueue(nowNanos + MAX_DELAY_NANOS);
-            sendDueRefusals(nowNanos);
+            Problem problem =
+                    results.isEmpty() ? response.getProblem() : results.get(0).getProblem();
+            addRefusal(request.getId(), problem, results.size(), nowNanos);
             return;
         }
         sender.sendResponse(request.getId(), response);
+        sendDueRefusals(nowNanos);
+    }
+
+    /** {@code resultCount} is 0 for a refusal of the whole request. */
+    void addRefusal(long requestId, Problem problem, int resultCount, long nowNanos) {
+        problems.add(problem);
+        resultCounts.enqueue(resultCount);
+        requestIds.enqueue(requestId);
+        dueNanos.enqueue(nowNanos + MAX_DELAY_NANOS);
         sendDueRefusals(nowNanos);
     }
 
@@ -75,7 +86,8 @@ final class RefusalPacer {
     }
 
     private void sendDueRefusals(long nowNanos) {
-        while (!problems.isEmpty() && (budget.tryAcquirePermit() || dueNanos.firstLong() <= nowNanos)) {
+        while (!problems.isEmpty()
+                && ((!isSuspended.getAsBoolean() && budget.tryAcquirePermit()) || dueNanos.firstLong() <= nowNanos)) {
             dueNanos.dequeueLong();
             long requestId = requestIds.dequeueLong();
             sender.sendResponse(requestId, createRefusal(requestId, problems.remove(), resultCounts.dequeueInt()));

@@ -1,0 +1,116 @@
+package io.fenceq.core.gateway;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.gateway.routing.PauseDetector;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Limits the wasted enqueues, which are refusals and retried duplicates, of all streams of a gateway together. In a retry storm
+ * the retrying streams are suspended, so that their tries wait in the clients. They resume in turn, as fast as their tasks are
+ * confirmed promptly. If all streams shared the capacity, no try would be answered within its caller's timeout.
+ * See journal/retry-storms.md.
+ */
+final class InputScheduler {
+    /** The budgets of fewer streams suffice. */
+    static final int MIN_RETRYING_STREAMS = 16;
+
+    private static final long ROUND_NANOS = 20 * MILLISECOND;
+
+    /** With this factor per round, a count stands for the last 100 ms. */
+    private static final double DECAY_FACTOR = 0.8;
+
+    private static final int FREE_WASTED_TASKS = 100;
+    private static final double MAX_WASTED_TASKS_PER_SUCCESS = 0.5;
+    private static final double MIN_RESUMPTIONS_PER_ROUND = 0.2;
+    private static final double GROWTH_FACTOR = 1.05;
+    private static final double GROWTH_PER_ROUND = 0.04;
+
+    /** A latency that stays high for this long without waste is that of the store, and its callers accept it. */
+    private static final int ROUNDS_BEFORE_ACCEPTING_LATENCY = 50;
+
+    private final Context context;
+    private final PauseDetector pauses;
+    private final LongSupplier pendingTaskCount;
+    private final Timers.Timer roundTimer;
+    private final Set<InputThrottle> suspendedStreams = new LinkedHashSet<>();
+    private double successCount;
+    private double wastedCount;
+    private double retryingStreamCount;
+    private double resumptionsPerRound;
+    private double dueResumptionCount;
+    private int slowRoundCount;
+
+    /** Rounds run only while there is recent waste or a suspended stream. */
+    private boolean isActive;
+
+    InputScheduler(Context context, PauseDetector pauses, LongSupplier pendingTaskCount) {
+        this.context = context;
+        this.pauses = pauses;
+        this.pendingTaskCount = pendingTaskCount;
+        roundTimer = context.timers.create(this::runRound);
+    }
+
+    long getNanos() {
+        return context.getNanos();
+    }
+
+    boolean isLagging() {
+        return pauses.isLagging();
+    }
+
+    void recordTasks(int successes, int wastedTasks) {
+        if (!isActive && wastedTasks == 0) return;
+        if (!isActive) roundTimer.scheduleWithin(ROUND_NANOS);
+        isActive = true;
+        successCount += successes;
+        wastedCount += wastedTasks;
+    }
+
+    /** Call it at most every 100 ms for each stream whose tasks are mostly wasted. */
+    void countRetryingStream() {
+        retryingStreamCount++;
+    }
+
+    /** Returns whether {@code stream}, whose tasks are mostly wasted, must wait for {@link InputThrottle#resumeInput}. */
+    boolean trySuspend(InputThrottle stream) {
+        boolean isStorm = pauses.isLagging()
+                && retryingStreamCount + suspendedStreams.size() >= MIN_RETRYING_STREAMS
+                && exceedsBudget();
+        if (isStorm) suspendedStreams.add(stream);
+        return isStorm;
+    }
+
+    void resumeStream(InputThrottle stream) {
+        if (suspendedStreams.remove(stream)) stream.resumeInput();
+    }
+
+    private boolean exceedsBudget() {
+        return wastedCount > FREE_WASTED_TASKS + MAX_WASTED_TASKS_PER_SUCCESS * successCount;
+    }
+
+    private void runRound() {
+        // By Little's law, enqueues then take over 100 ms.
+        boolean isSlow = pendingTaskCount.getAsLong() > successCount;
+        slowRoundCount = isSlow && !exceedsBudget() && successCount >= 1 ? slowRoundCount + 1 : 0;
+        boolean hasCapacity = isSlow ? slowRoundCount > ROUNDS_BEFORE_ACCEPTING_LATENCY : !exceedsBudget();
+        resumptionsPerRound = hasCapacity && !suspendedStreams.isEmpty()
+                ? GROWTH_FACTOR * resumptionsPerRound + GROWTH_PER_ROUND
+                : DECAY_FACTOR * resumptionsPerRound;
+        resumptionsPerRound = Math.max(MIN_RESUMPTIONS_PER_ROUND, resumptionsPerRound);
+        dueResumptionCount += resumptionsPerRound;
+        for (; dueResumptionCount >= 1 && !suspendedStreams.isEmpty(); dueResumptionCount--)
+            resumeStream(suspendedStreams.iterator().next());
+        if (suspendedStreams.isEmpty()) dueResumptionCount = 0;
+
+        successCount *= DECAY_FACTOR;
+        wastedCount *= DECAY_FACTOR;
+        retryingStreamCount *= DECAY_FACTOR;
+        isActive = wastedCount >= 1 || !suspendedStreams.isEmpty();
+        if (isActive) roundTimer.scheduleWithin(ROUND_NANOS);
+    }
+}

@@ -1,0 +1,39 @@
+# Retry storms on many streams
+
+## Problem
+
+2,400 plain gRPC streams abandon a try after 300 ms and repeat it. After a pause of the store, their unconfirmed tasks cause several hundred thousand tries a second. Every limit was per stream, so the gateways
+read all of them, no try was answered within its timeout, and completions fell to a twentieth and stayed there.
+
+## Options
+
+The first four were rejected by calculation, and not built.
+
+| Option | Why not |
+|---|---|
+| One budget of refusals per gateway, with delays | A caller with a timeout does not wait for its refusal. Each try still costs a read and a frame. |
+| Withholding window updates | A stream has a window of 1 MiB and retries 11 kB/s, so the client would go on for 95 s. |
+| Not reading the socket | The kernel's buffers are as large, and every try in them has timed out when it is read. |
+| An equal share for each stream | All tries wait, so none is confirmed, and each admitted one becomes a duplicate. |
+| **Suspending streams, and resuming a few at a time** | Chosen |
+
+## Design
+
+`InputScheduler` counts a gateway's wasted tasks, which are refusals and retried duplicates. While the gateway lags, 16 streams retry, and the waste exceeds 1,000 a second plus half of the successes, it suspends each retrying stream.
+
+- **The window is taken back.** `SETTINGS_INITIAL_WINDOW_SIZE = 0` is the only way to do that in HTTP/2. The tries then wait in the client, where they cost the broker nothing. It applies to a whole connection,
+  so it is used only for a connection with one call. Otherwise the stream's enqueues are refused unparsed and 1 s late, until its window is used up.
+- **Streams resume in the order of their suspension.** The rate grows by 5% per 20 ms while enqueues take under 100 ms and the waste is within its budget, and otherwise falls to 10 streams a second.
+  A latency that stays high for 1 s without waste is accepted, so that a distant store does not keep streams suspended.
+- **The first 50 ms of input after a suspension are refused unparsed.** grpc-java buffers 32 kB before a stream is no longer ready, which here is 700 tries that have timed out, most of them duplicates.
+- The SDKs' streams, which send their clock and have a retry budget, and workers' streams are never suspended. With the producers suspended, workers' frames needed no priority of their own.
+
+Netty neither renews a used window nor keeps a stream's limit when the initial window changes, so `Http2Handler` does both at each acknowledgment of its settings.
+
+## Results
+
+Three brokers and three replicas on three CPUs of a busy host, with the C1 compiler; the store paused for 8 s. Completions per second, before the pause and 25 to 30 s after it:
+
+| Build | Load | Before | After |
+|---|---|---|---|
+| 0.5.0 | 75% | 6,273 | 291 |

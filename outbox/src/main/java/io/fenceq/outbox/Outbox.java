@@ -34,6 +34,9 @@ public final class Outbox {
     /** The arguments of the advisory lock that excludes other relays and replays. */
     static final String RELAY_LOCK = "1718709858, 'fenceq_outbox'::regclass::oid::int";
 
+    /** The arguments of the advisory lock that closing relays share until they have recorded their results. It excludes replays. */
+    static final String CLOSING_LOCK = "1718709859, 'fenceq_outbox'::regclass::oid::int";
+
     /** The conflict clause locks an existing row without writing a new version. */
     private static final String LOCK_KEYS = """
             INSERT INTO fenceq_outbox_keys SELECT unnest(?::text[])
@@ -48,8 +51,10 @@ public final class Outbox {
             SELECT to_regclass(quote_ident(current_schema()) || '.fenceq_outbox_state') IS NOT NULL AS is_created,
               EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = (current_schema(), 'fenceq_outbox_state')) AS is_in_snapshot""";
 
-    private static final String CHECK_REPLAY =
-            "SELECT pg_try_advisory_xact_lock(%s), expired_through FROM fenceq_outbox_state".formatted(RELAY_LOCK);
+    /** A relay takes the closing lock before it releases the other, so they must be tried in this order. */
+    private static final String CHECK_REPLAY = """
+            SELECT CASE WHEN pg_try_advisory_xact_lock(%s) THEN pg_try_advisory_xact_lock(%s) ELSE false END, expired_through
+            FROM fenceq_outbox_state""".formatted(RELAY_LOCK, CLOSING_LOCK);
 
     private static final String RESTORE_ROWS = """
             WITH restored AS (DELETE FROM fenceq_outbox_relayed WHERE relayed_at >= ? RETURNING *)

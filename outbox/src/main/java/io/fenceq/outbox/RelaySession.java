@@ -136,8 +136,10 @@ final class RelaySession implements AutoCloseable {
         }
     }
 
+    /** Lets another relay become active. Replays stay excluded until this session closes. */
     void unlock() throws SQLException {
         try (Statement statement = connection.createStatement()) {
+            statement.execute("SELECT pg_advisory_lock_shared(" + Outbox.CLOSING_LOCK + ")");
             statement.execute("SELECT pg_advisory_unlock(" + Outbox.RELAY_LOCK + ")");
         }
     }

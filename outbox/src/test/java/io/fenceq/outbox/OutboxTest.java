@@ -311,7 +311,10 @@ class OutboxTest {
         var closing = new Thread(relay::close);
         closing.start();
         try {
-            postgres.waitUntilTrue("SELECT count(*) = 0 FROM pg_locks WHERE locktype = 'advisory'");
+            postgres.waitUntilTrue(
+                    "SELECT count(*) = 0 FROM pg_locks WHERE locktype = 'advisory' AND mode = 'ExclusiveLock'");
+            var refusal = assertThrows(SQLException.class, () -> Outbox.replayTasks(connection, Instant.now()));
+            assertTrue(refusal.getMessage().contains("a relay is running"), refusal::getMessage);
             startRelay();
             Outbox.addTask(connection, queue, createTask("account-2", "second"));
 

@@ -20,6 +20,7 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [A refused restore let a secure local cluster start without tokens](refused-restore-drops-secure-flag.md)
 - [A refused restore migrated a running database](refused-restore-migrated-database.md)
 - [A repeated `backup resume` ended an operator's later pause](repeated-backup-resume.md)
+- [A repeated promotion ignored `--source-stopped`](repeated-promotion-ignores-source-stopped.md)
 - [A repeated promotion overwrote the shards of an intact replica set](repeated-promotion-overwrote-shards.md)
 - [A replay decides deduplication windows again](replay-decides-windows-again.md)
 - [A restarted follower extended a damaged base](restart-extends-damaged-base.md)

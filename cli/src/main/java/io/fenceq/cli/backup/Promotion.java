@@ -50,6 +50,9 @@ final class Promotion {
                     .setPromotedCutNumber(selected.cut().getSegmentNumber())
                     .setIsPromotionLossless(!isSourceStopped);
             standby.saveProgress();
+        } else if (isSourceStopped && standby.getProgress().getIsPromotionLossless()) {
+            standby.getProgress().setIsPromotionLossless(false);
+            standby.saveProgress();
         }
         StandbyRecord.Builder progress = standby.getProgress();
         List<SegmentChain> chains = standby.getDirectory().requireChains();

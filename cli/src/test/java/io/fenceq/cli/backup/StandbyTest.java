@@ -333,6 +333,23 @@ final class StandbyTest {
         assertTrue(targetShards.get(0).describeRows().containsKey("00"), "data-loss marker");
     }
 
+    @Test
+    void startsANewHistoryIfTheSourceIsDeclaredLostAfterAnInterruptedSwitchover() throws Exception {
+        writeCuts(1);
+        startStandby();
+        writeFinalCut();
+        var interrupted = new Standby(new ShardTenures(writer), new SegmentDirectory(directory));
+        interrupted.acquireShards();
+        interrupted
+                .getProgress()
+                .setPromotedCutNumber(listChain().getLastNumber())
+                .setIsPromotionLossless(true);
+        interrupted.saveProgress();
+
+        assertFalse(promoteStandby(null, true).isLossless());
+        assertTrue(targetShards.get(0).describeRows().containsKey("00"), "data-loss marker");
+    }
+
     /** To the follower, a return to data from before the seal is a gap, after which the format rows are unsealed. */
     @ParameterizedTest
     @CsvSource({"false", "true"})

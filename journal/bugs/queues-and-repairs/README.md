@@ -12,6 +12,7 @@ Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../RE
 - [A listing returned, and a purge cancelled, a task of another queue](listing-returns-task-of-another-queue.md)
 - [A partly applied repair reported "not applied"](partial-repair-reports-not-applied.md)
 - [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)
+- [A purge dropped a pending cancellation of successors](purge-drops-pending-cancellation.md)
 - [A purge never ended if a partition was not resident](purge-of-evicted-partition.md)
 - [A purge of a later step's queue left the deduplication window open](purge-of-later-step-keeps-window.md)
 - [A purge with the request ID of a dry run ended no deduplication window](purge-with-request-id-of-dry-run.md)

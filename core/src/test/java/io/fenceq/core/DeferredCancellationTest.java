@@ -87,6 +87,24 @@ class DeferredCancellationTest {
     }
 
     @Test
+    void purgeCancelsSuccessorsOfPendingCancellationInOtherQueue() {
+        String group = broker.call("get_queue {queue: 'payouts'}").getGetQueue().getOrderingGroup();
+        broker.call("create_queue {queue: 'fees' ordering_group: '%s'}".formatted(group));
+        broker.enqueueTasks("fees", "account", "fee");
+        cancelAfterAttempt("CANCEL_SUCCESSORS");
+        broker.enqueueTasks("fees", "account", "later");
+
+        String purge =
+                "repair_tasks {queue: 'payouts' action: CANCEL successors: RELEASE_SUCCESSORS all_states: true page_token: '%s'}";
+        String pageToken = "";
+        do pageToken = broker.call(purge.formatted(pageToken)).getRepairTasks().getNextPageToken();
+        while (!pageToken.isEmpty());
+
+        assertEquals(TaskState.CANCELLED, broker.getTask("fees", "fee").getState());
+        assertEquals(List.of("later"), broker.drainTasks());
+    }
+
+    @Test
     void publishesRequestAndWithdrawalButNoRetryByFilter() {
         String group = broker.call("get_queue {queue: 'payouts'}").getGetQueue().getOrderingGroup();
         broker.call("update_group {group: '%s' event_retention_millis: 600000}".formatted(group));

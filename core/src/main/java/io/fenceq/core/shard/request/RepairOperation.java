@@ -166,11 +166,10 @@ final class RepairOperation extends TaskKeyOperation {
                 ? requireDeduplication(shard.resources.rowKeys.forLatestPurge(task.record.getOriginQueueId()))
                 : null;
         if (isWaiting()) return false;
-        boolean includesSuccessors = task.hasOrderingKey()
-                && !task.isScheduled()
-                && repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS;
+        long successorIdLimit = task.hasOrderingKey() && !task.isScheduled() ? getSuccessorIdLimit(task) : 0;
+        boolean includesSuccessors = successorIdLimit > 0;
         boolean canCancel = includesSuccessors
-                ? cancelSuccessors(task)
+                ? cancelSuccessors(task, successorIdLimit)
                 : shard.lifecycle.requireKeyRelease(this, task) && checkExpectedSuccessors(List.of());
         if (!canCancel) return false;
         if (isDeferred(task)) {
@@ -179,7 +178,7 @@ final class RepairOperation extends TaskKeyOperation {
                     PendingCancellation.newBuilder()
                             .setReason(repair.getReason())
                             .setActor(request.getCaller().getName())
-                            .setSuccessorIdLimit(includesSuccessors ? shard.tenure.getTaskIdLimit() : 0)
+                            .setSuccessorIdLimit(Math.min(successorIdLimit, shard.tenure.getTaskIdLimit()))
                             .build());
             return true;
         }
@@ -188,6 +187,19 @@ final class RepairOperation extends TaskKeyOperation {
         task.record.isPurged = isPurge;
         shard.lifecycle.cancelTask(task, repair.getReason(), request.getCaller().getName());
         return true;
+    }
+
+    /**
+     * Returns the task ID below which successors are cancelled. A repair by filter spares those that were enqueued after it began, and
+     * cannot withdraw what a pending cancellation of the one task has confirmed.
+     */
+    private long getSuccessorIdLimit(TaskRow task) {
+        boolean cancelsSuccessors = repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS;
+        if (!request.hasSelection()) return cancelsSuccessors ? Long.MAX_VALUE : 0;
+        PendingCancellation pending = task.record.pendingCancellation;
+        return Math.max(
+                cancelsSuccessors ? request.getSelection().getSnapshotId() : 0,
+                pending == null ? 0 : pending.getSuccessorIdLimit());
     }
 
     private boolean isDeferred(TaskRow task) {
@@ -207,7 +219,7 @@ final class RepairOperation extends TaskKeyOperation {
     }
 
     /** The successors of a dead-lettered task are all unfinished tasks of its key, which it held until it failed. */
-    private boolean cancelSuccessors(TaskRow task) {
+    private boolean cancelSuccessors(TaskRow task, long idLimit) {
         KeyRow key = requireKeyOf(task);
         if (isWaiting()) return false;
         if (scannedSuccessorVersion != key.getSuccessorVersion()) forgetScan();
@@ -217,15 +229,12 @@ final class RepairOperation extends TaskKeyOperation {
                 RowKeys.forSuccessor(key.digest, Long.MAX_VALUE),
                 MAX_CANCELLED_SUCCESSORS + 1);
         if (page == null) return false;
-        // A repair by filter spares the successors that were enqueued after it began.
-        long snapshotId = request.hasSelection() ? request.getSelection().getSnapshotId() : Long.MAX_VALUE;
         List<IndexEntry> pointers =
                 page.rows().stream().map(IndexPages::parsePointer).toList();
-        int selectedCount = (int) pointers.stream()
-                .filter(pointer -> pointer.taskId() < snapshotId)
-                .count();
+        int selectedCount = (int)
+                pointers.stream().filter(pointer -> pointer.taskId() < idLimit).count();
         boolean includesCurrent =
-                task.getState() == TaskState.DEAD_LETTERED && key.hasCurrentTask() && key.currentTaskId < snapshotId;
+                task.getState() == TaskState.DEAD_LETTERED && key.hasCurrentTask() && key.currentTaskId < idLimit;
         if (selectedCount + (includesCurrent ? 1 : 0) > MAX_CANCELLED_SUCCESSORS) {
             failAfterCommit(
                     ErrorCode.TASK_STATE_CONFLICT,

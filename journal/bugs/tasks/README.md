@@ -26,6 +26,7 @@ Deduplication, receipts, lease times and the order of enqueues in a broker. The 
 - [An enqueue was applied after its timeout](enqueue-after-timeout.md)
 - [An evicted partition overwrote the live one](evicted-partition-changed.md)
 - [An idle owner refused the tail of a valid batch](batch-refused-by-idle-owner.md)
+- [An outage made a new task a duplicate](duplicate-by-age-across-outage.md)
 - [Does the scope of a task key break the promise of one task per retry?](task-key-scope.md)
 - [Failed enqueues that were repeated in order committed in another order](repeated-enqueues-reordered.md)
 - [Fencing tokens fell after an ordering group was created again](recreated-group-fencing-tokens.md)
@@ -36,6 +37,7 @@ Deduplication, receipts, lease times and the order of enqueues in a broker. The 
 - [The feed lacked concurrent queue changes and restored leases](feed-lacks-queue-changes-and-restored-leases.md)
 - [The repeat of a failed batch was refused for ever](repeated-batch-refused.md)
 - [The repeat of a refused duplicate was always rejected](refused-duplicate-blocked-repeats.md)
+- [The retry of a committed enqueue got `PREDECESSOR_MISSING`](retry-after-discarded-predecessor-expires.md)
 - [Two calls could both be told that they had created a task](colliding-call-ids.md)
 - [Wall clocks that are far off](wrong-wall-clocks.md)
 - [A ready task lost a confirmed signal after its partition was evicted](signal-lost-after-eviction.md)

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.protobuf.TextFormat;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
@@ -51,6 +52,28 @@ class RequestAgeTest {
         broker.assertFails(TASK_KEY_CONFLICT, formatEnqueue("charge", order).replace("payload of", "other"));
         broker.assertFails(TASK_NOT_FOUND, "get_task {queue: 'q' task_key: 'charge'}");
         assertEquals(List.of(), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "deduplication {id: 'id' window_millis: 1000}"})
+    void callFromAnOutageAfterTheRetentionIsNoDuplicate(String deduplication) {
+        String charge = formatTask("a", "charge", deduplication);
+        broker.call("enqueue_tasks {" + formatTask("a", "first", deduplication) + charge + "}");
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS + 2_000);
+        enqueueTask("other", "");
+        broker.drainTasks();
+        broker.pauseMillis(16_000);
+        broker.restart();
+
+        Response response = broker.call(formatOldBatch(charge));
+
+        Problem problem = response.hasProblem()
+                ? response.getProblem()
+                : response.getEnqueueTasks().getResults(0).getProblem();
+        assertEquals(UNAVAILABLE, problem.getCode(), response::toString);
+        assertFalse(enqueueTask("charge", "").getDuplicate());
+        assertEquals(List.of("charge"), broker.drainTasks());
     }
 
     @ParameterizedTest

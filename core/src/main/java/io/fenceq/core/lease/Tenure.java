@@ -104,6 +104,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private final long owner;
     private final long tenureEpoch;
     private final long shardTimeOffsetNanos;
+    private final long startShardTimeMillis;
 
     // Invariant: the sequences of sent, then unsent, then open are consecutive from confirmedSequence + 1.
     private final ArrayDeque<Batch> sent = new ArrayDeque<>();
@@ -146,6 +147,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         lastSealNanos = context.getNanos();
         nextSendNanos = lastSealNanos - NANOS_PER_FENCING_EPOCH;
         sendTimer = context.timers.create(() -> pipeline.schedule(this));
+        startShardTimeMillis = lease.shardTimeMillis();
         shardTimeOffsetNanos = lease.shardTimeMillis() * MILLISECOND - lastSealNanos;
     }
 
@@ -199,6 +201,10 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
      */
     public long getShardTimeMillis() {
         return toShardTimeMillis(context.getNanos());
+    }
+
+    public long getStartShardTimeMillis() {
+        return startShardTimeMillis;
     }
 
     public long toShardTimeMillis(long brokerNanos) {

@@ -30,6 +30,16 @@ final class EnqueueAge {
         return hasOwnAge ? firstTryMillis : subtractAge(shard, call, 0);
     }
 
+    /**
+     * Returns whether a first try that is within a retention by shard time may still have followed it. Shard time stops while a shard
+     * has no owner, so an age can reach back too far across the start of a tenure. Only the wall clock can show that.
+     */
+    static boolean mayFollowRetention(Shard shard, long firstTryMillis, long shardEndMillis, long wallEndMillis) {
+        long ageMillis = shard.tenure.getShardTimeMillis() - firstTryMillis;
+        return shardEndMillis <= shard.tenure.getStartShardTimeMillis()
+                && wallEndMillis <= shard.context.getWallMillis() - ageMillis;
+    }
+
     private static long subtractAge(Shard shard, ShardCall call, long statedAgeMillis) {
         return Math.max(
                 0, shard.tenure.getShardTimeMillis() - call.addDelayMillis(statedAgeMillis, getNowMillis(shard)));

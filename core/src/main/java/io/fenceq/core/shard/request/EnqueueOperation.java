@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.call.ShardCall;
@@ -128,6 +129,25 @@ final class EnqueueOperation extends RequestOperation {
             if (hasTask()) return !task.existsSince(latestFirstTryMillis);
             return findDiscard(this) != null
                     && !requireNonNull(discardedTaskKey).isOpenSince(latestFirstTryMillis);
+        }
+
+        /** Returns whether the task is a duplicate only if the shard's latest outage was shorter than the wall clock shows. */
+        boolean dependsOnOutage() {
+            if (hasTask()) {
+                return task.isRetired()
+                        && !task.record.history.isEmpty()
+                        && EnqueueAge.mayFollowRetention(
+                                shard,
+                                firstTryMillis,
+                                task.record.deadlineMillis,
+                                LongMath.saturatedAdd(
+                                        task.record.history.getLastTime(),
+                                        partition.getSettings().getTaskKeyRetentionMillis()));
+            }
+            DeduplicationRecord discard = findDiscard(this);
+            return discard != null
+                    && EnqueueAge.mayFollowRetention(
+                            shard, firstTryMillis, discard.getShardDeadlineMillis(), discard.getWallDeadlineMillis());
         }
 
         boolean isNewTaskKey() {
@@ -398,6 +418,13 @@ final class EnqueueOperation extends RequestOperation {
                         "the retention of taskKey=" + item.newTask.getTaskKey()
                                 + " has ended since the first try of the"
                                 + " batch's oldest task; state the task's own ageMillis, or send it alone");
+            } else if (item.dependsOnOutage()) {
+                refuseKey(
+                        item,
+                        ErrorCode.UNAVAILABLE,
+                        "the retention of taskKey=" + item.newTask.getTaskKey()
+                                + " ended before an outage, and the call may have been made on either side of that end;"
+                                + " if it is a new task, resume its ordering key and make a new call");
             }
             if (item.predecessor != null && formerCustody == null && !followsPredecessor(item, item.predecessor))
                 refuseKey(item, item.predecessor.describeAbsence());

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.row;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Context;
@@ -113,7 +114,8 @@ public final class DeduplicationRow extends Row {
                 .clearKeyWindowsDeadlineMillis()
                 .setContentDigest(contentDigest)
                 .setShardDeadlineMillis(retentionEndMillis)
-                .setWallDeadlineMillis(Long.MAX_VALUE));
+                .setWallDeadlineMillis(LongMath.saturatedAdd(
+                        storage.context.getWallMillis(), retentionEndMillis - storage.tenure.getShardTimeMillis())));
     }
 
     /** Keeps the {@code snapshotId} of a purge for as long as an earlier window can be open. */

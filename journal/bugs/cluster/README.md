@@ -2,6 +2,8 @@
 
 Cluster identity, broker membership, and slow or broken links. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [`helm rollback` made an empty store of lost volumes](helm-rollback-initializes-store.md)
+- [A broker exits while the store restarts after a set's removal](broker-exit-during-store-restart.md)
 - [A broker joined a foreign cluster while its own was down (partly open)](only-foreign-nodes-answer.md)
 - [A broker waited if `--store` named a stopped replica by another host name](store-address-aliases.md)
 - [A commit above 32 MiB was resent for ever](oversized-commit.md)
@@ -17,4 +19,5 @@ Cluster identity, broker membership, and slow or broken links. The [journal](../
 - [No progress while the store's leader is cut off from the brokers](unreachable-store-leader.md)
 - [Other sets never learned the new addresses of set 0](outdated-addresses-of-set-0.md)
 - [Store addresses of two clusters](addresses-of-two-clusters.md)
+- [Three procedures of the Helm chart failed as written](helm-procedures.md)
 - [Two running brokers with one name replaced each other](two-brokers-with-one-name.md)

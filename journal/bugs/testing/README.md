@@ -2,6 +2,7 @@
 
 Checks that missed a failure, and the test harness. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [CI passed without testing Python, Go and Helm](ci-skips-without-micromamba.md)
 - [Five tests had become weaker](five-weakened-tests.md)
 - [Runs passed with a stall of some shards](stall-of-some-shards-passed.md)
 - [Runs passed with failed enqueues and stalls](runs-passed-with-failed-enqueues.md)

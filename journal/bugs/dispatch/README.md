@@ -30,3 +30,7 @@ Matching tasks with streams and polls. The [journal](../../README.md) lists the 
 - [A fairness key got any number of turns per round](fairness-key-gets-many-turns.md)
 - [A cancelled batch left its fairness key without turns](cancelled-batch-starves-fairness-key.md)
 - [Tasks without a fairness key starved, or overtook their backlog](tasks-without-fairness-key-miss-turns.md)
+- [The busiest queue bore the backlog of a stall](busiest-queue-bears-a-stall.md)
+- [A low priority starved beside many queues of a higher one](low-priority-beside-many-queues.md)
+- [Backlogs got unequal shares of busy workers](unequal-shares-of-backlogs.md)
+- [The shares of a shared limit oscillated](shared-permits-oscillate.md)

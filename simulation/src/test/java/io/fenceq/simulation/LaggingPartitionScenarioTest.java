@@ -10,7 +10,6 @@ import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.simulation.cluster.SimulatedBroker;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The cases in which backlogs get far less than an equal share, and which the simulation's limited backlogs therefore omit. */
+/** Backlogs get equal shares, also with unequal limits, workers or numbers of partitions per owner. */
 class LaggingPartitionScenarioTest {
     private static final String LIMITED = "bank.limited";
     private static final String UNLIMITED = "bank.unlimited";
@@ -37,7 +36,7 @@ class LaggingPartitionScenarioTest {
 
         scenario.runUntil(() -> leasedQueues.size() >= LEASE_COUNT);
 
-        expectLag(leasedQueues, LIMITED, 2);
+        assertFairShare(leasedQueues, LIMITED, 2);
     }
 
     @Test
@@ -52,7 +51,7 @@ class LaggingPartitionScenarioTest {
                 .boxed()
                 .min(Comparator.comparing(leasedPartitions::count))
                 .orElseThrow();
-        expectLag(leasedPartitions, partition, 6);
+        assertFairShare(leasedPartitions, partition, 6);
     }
 
     @Test
@@ -80,19 +79,17 @@ class LaggingPartitionScenarioTest {
 
         scenario.runUntil(() -> leasedQueues.size() >= LEASE_COUNT);
 
-        expectLag(
+        assertFairShare(
                 leasedQueues,
                 Collections.min(crowdedQueues, Comparator.comparing(leasedQueues::count)),
                 crowdedQueues.size() + 1);
     }
 
     /** {@code member} should get at least two thirds of an equal share. */
-    private static <T> void expectLag(Multiset<T> leases, T member, int memberCount) {
-        KnownIssue.expectFailure(
-                "is behind its turns",
-                () -> assertTrue(
-                        3 * memberCount * leases.count(member) >= 2 * leases.size(),
-                        member + " is behind its turns: " + leases));
+    private static <T> void assertFairShare(Multiset<T> leases, T member, int memberCount) {
+        assertTrue(
+                3 * memberCount * leases.count(member) >= 2 * leases.size(),
+                member + " is behind its turns: " + leases);
     }
 
     private void startWorker(String name, SimulatedBroker broker, int slotCount, long handlerMillis) {

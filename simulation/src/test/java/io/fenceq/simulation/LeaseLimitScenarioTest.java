@@ -53,18 +53,13 @@ class LeaseLimitScenarioTest {
                     handledPartitions.count(partition) >= 10 * maxLeased / partitionCount, handledPartitions::toString);
     }
 
-    @Test
-    void servesOneTaskPerSharedPermitInUnderTwoSlowCommitsFromALongerBacklog() {
-        KnownIssue.expectFailure(
-                "permits are underused", () -> servesOneTaskPerPermitInUnderTwoSlowCommits(true, 6, 100, 900));
-    }
-
     @ParameterizedTest(name = "isShared={0}, partitionCount={1}, commitMillis={2}, taskCount={3}")
     @CsvSource({
         "false, 1, 100, 900",
         "false, 6, 100, 900",
         "true, 1, 100, 900",
         "true, 6, 100, 560",
+        "true, 6, 100, 900",
         "false, 1, 400, 900",
         "false, 6, 400, 900"
     })

@@ -19,7 +19,7 @@ class OwnerFairnessScenarioTest {
     private static final int MEASURED_TASK_COUNT = 150;
 
     @Test
-    void dividesAWorkerEquallyAmongOwners() {
+    void dividesAWorkerEquallyAmongThePartitionsOfAllOwners() {
         var scenario = new Scenario(BROKER_COUNT, 8 * BROKER_COUNT);
         for (int index = 0; index < BACKLOG_TASK_COUNT; index++) scenario.enqueueTask("key" + index, "task" + index);
 
@@ -34,12 +34,13 @@ class OwnerFairnessScenarioTest {
         });
         scenario.runUntil(() -> ownerNames.size() >= MEASURED_TASK_COUNT);
 
-        int ownerCount = scenario.cluster.getBrokers().stream()
-                .mapToInt(broker -> broker.getCore().getOwners().size())
-                .sum();
         for (SimulatedBroker broker : scenario.cluster.getBrokers()) {
             double share = (double) ownerNames.count(broker.getNode().getName()) / ownerNames.size();
-            assertEquals((double) broker.getCore().getOwners().size() / ownerCount, share, 0.05, ownerNames::toString);
+            long partitionCount = partitions.stream()
+                    .filter(partition ->
+                            partition.getOwner().equals(broker.getNode().getName()))
+                    .count();
+            assertEquals((double) partitionCount / partitions.size(), share, 0.05, ownerNames::toString);
         }
     }
 }

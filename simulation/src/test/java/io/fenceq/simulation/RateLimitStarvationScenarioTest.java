@@ -95,7 +95,7 @@ class RateLimitStarvationScenarioTest {
         scenario = new Scenario(1, 3);
         createQueuesOfOneLimit(1, 0);
 
-        KnownIssue.expectFailure("is behind its turns", () -> runBusyWorker(400, /* isStream= */ true));
+        runBusyWorker(400, /* isStream= */ true);
     }
 
     @ParameterizedTest(name = "handlerMillis={0}")

@@ -315,7 +315,9 @@ final class Announcer {
                         .setTaskCount(taskCount)
                         .setSlowTasks(slowTasks)
                         .setPriority(priority)
-                        .setHasLowerPriorities(subscription.hasLowerPriorities(priority))
+                        .setHasLowerPriorities(subscription.priorityTurns.hasLowerPriorities(priority))
+                        .setMeanWaitMillis(subscription.priorityTurns.estimateWaitMillis(priority, false))
+                        .setLowerMeanWaitMillis(subscription.priorityTurns.estimateWaitMillis(priority, true))
                         .setAsksForCongestion(taskCount > 0 && needsCongestionReport())
                         .setHasLocalSubscriber(subscriber.subscription.prefetcher.hasLocalSubscriber()));
     }

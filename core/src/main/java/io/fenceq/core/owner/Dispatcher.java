@@ -13,6 +13,7 @@ import io.fenceq.core.admission.WorkScheduler;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.owner.TurnOrder.Choice;
 import io.fenceq.core.proto.CreditOffer;
 import io.fenceq.core.proto.PoolSubscription;
 import io.fenceq.core.proto.Pull;
@@ -27,7 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Matches an owner's ready tasks with the gateways' credits, by priority, and round-robin over selectors, partitions and pulls. */
+/** Matches an owner's ready tasks with the gateways' credits, in the order of {@link PriorityTurns}, and round-robin over pulls. */
 final class Dispatcher {
     private static final long MAX_PREFETCH_NANOS = 5 * SECOND;
 
@@ -251,8 +252,10 @@ final class Dispatcher {
         QueuePartition partition = missedTurns.findPartition(pull);
         if (partition == null) return false;
         if (missedTurns.isWaiting(partition)) missedTurns.holdPull(pull, partition);
-        else if (!partition.readyTasks.isDispatchable()) index.removePartition(partition);
+        else if (!partition.readyTasks.isDispatchable()) index.suspendPartition(partition);
         else if (serveTurn(partition, pull, pull)) {
+            PriorityTurns priorityTurns = pull.subscriber.subscription.priorityTurns;
+            priorityTurns.recordLease(priorityTurns.createMissedTurn(partition));
             missedTurns.endTurn(partition);
             pull.subscriber.subscription.missedTurns.isRegularTurn = true;
         }
@@ -273,20 +276,22 @@ final class Dispatcher {
         }
         PriorityTurns priorityTurns = subscription.priorityTurns;
         int maxPriority = isSlow ? 0 : priorityTurns.findMaxPriority();
-        Pull.Turn turn = maxPriority == 0 ? Pull.Turn.UNDECIDED : pull.getPull().getTurn();
+        Pull.Turn gatewayTurn =
+                maxPriority == 0 ? Pull.Turn.UNDECIDED : pull.getPull().getTurn();
         // If another owner has the highest priority, all partitions of this one share the lower priorities' turns.
-        boolean hasLowerPriorities = maxPriority >= pull.getPull().getMaxPriority()
-                && priorityTurns.hasLowerPriorities(selector, maxPriority);
-        boolean isPriorityTurn = hasLowerPriorities && priorityTurns.isPriorityTurn(turn);
-        if (hasLowerPriorities && !isPriorityTurn) {
-            Selector lowerSelector = priorityTurns.skipHighestPriority(maxPriority);
-            if (lowerSelector == null) isPriorityTurn = true;
-            else selector = lowerSelector;
-        }
-        QueuePartition partition =
-                isPriorityTurn ? priorityTurns.rotatePartitions(maxPriority) : selector.rotatePartitions(isSlow);
-        if (partition == null) return false;
-        if (!isPriorityTurn) subscription.rotateSelector(selector);
+        boolean hasLowerPriorities =
+                maxPriority >= pull.getPull().getMaxPriority() && priorityTurns.hasLowerPriorities(maxPriority);
+        boolean isPriorityTurn = hasLowerPriorities && priorityTurns.isPriorityTurn(gatewayTurn);
+        Choice priorities = Choice.ANY;
+        if (hasLowerPriorities)
+            priorities = isPriorityTurn ? Choice.ofPriority(maxPriority) : Choice.ofPrioritiesBelow(maxPriority);
+        PriorityTurns.Turn turn = isSlow
+                ? priorityTurns.findSlowTurn(selector)
+                : priorityTurns.findTurn(priorities, hasLowerPriorities && !isPriorityTurn);
+        if (turn == null) return false;
+        QueuePartition partition = turn.partition();
+        if (!isPriorityTurn) turn.level().selector().beginTurn(partition);
+        if (isSlow) subscription.rotateSelector(selector);
         subscription.missedTurns.isRegularTurn = false;
         PendingPull pollPull = isSlow ? null : pollTurns.findPull(partition);
         // The next turn of a lower priority is so far away that a permit would expire before it.
@@ -296,11 +301,15 @@ final class Dispatcher {
             missedTurns.skipFirstMiss(partition);
         boolean wasOwed = subscription.missedTurns.isOwed(partition);
         boolean isUsed = serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull);
-        if (isUsed) missedTurns.removePartition(partition);
+        if (isUsed) {
+            priorityTurns.recordLease(turn);
+            missedTurns.removePartition(partition);
+        }
         // A turn that is owed becomes a lease later, outside the share. The gateway has counted the turns that it
         // decided.
         boolean isCounted = isUsed || (!wasOwed && subscription.missedTurns.isOwed(partition));
-        if (hasLowerPriorities && isCounted && turn == Pull.Turn.UNDECIDED)
+        if (isCounted && !isSlow) priorityTurns.alternateRule(turn);
+        if (hasLowerPriorities && isCounted && gatewayTurn == Pull.Turn.UNDECIDED)
             priorityTurns.share.recordTurn(isPriorityTurn);
         return true;
     }

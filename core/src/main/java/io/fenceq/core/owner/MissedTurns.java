@@ -84,7 +84,7 @@ final class MissedTurns {
         while (!wokenPartitions.isEmpty()) {
             QueuePartition partition = wokenPartitions.remove();
             if (delayedPartitions.contains(partition) && !partition.readyTasks.isDispatchable())
-                dispatcher.index.removePartition(partition);
+                dispatcher.index.suspendPartition(partition);
         }
     }
 

@@ -1,19 +1,19 @@
 package io.fenceq.core.owner;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.common.collect.Iterables;
-import io.fenceq.core.common.PriorityLevels;
+import com.google.common.collect.Streams;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.owner.TurnOrder.Choice;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.TaskState;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +35,12 @@ final class Selector {
     /** The selectors of one owner retain this fraction of its limit on partitions. */
     private static final int RETAINED_FRACTION_DIVISOR = 8;
 
+    /** Younger tasks get no turns by age, so a partition that keeps up needs no position in that order. */
+    private static final long MIN_AGE_NANOS = 100 * MILLISECOND;
+
+    /** Older tasks are a standing backlog, which must not take half of the turns for as long as it lasts. */
+    private static final long MAX_AGE_NANOS = 20 * SECOND;
+
     private static final int LOADS_WITHOUT_READY_PARTITION = 8;
     private static final long LOAD_RETRY_DELAY_NANOS = 10 * MILLISECOND;
 
@@ -46,13 +52,13 @@ final class Selector {
     /** The queues whose evicted partitions have dispatchable tasks. They are loaded round-robin. */
     private final Set<EvictedQueue> evictedQueues = new LinkedHashSet<>(2);
 
-    /** Served round-robin. It may hold partitions that are no longer dispatchable. */
-    private final ObjectLinkedOpenHashSet<QueuePartition> readyPartitions = new ObjectLinkedOpenHashSet<>(1);
+    /** It may hold partitions that are no longer dispatchable, or whose priority has fallen. Loading ones are suspended. */
+    private final TurnOrder<QueuePartition> readyPartitions;
 
-    /** Like {@link #readyPartitions}, for slow store groups. */
-    private final ObjectLinkedOpenHashSet<QueuePartition> slowPartitions = new ObjectLinkedOpenHashSet<>(1);
-    /** Those of {@link #readyPartitions} that have a priority. That may have fallen since. */
-    final PriorityLevels<QueuePartition> priorityPartitions = new PriorityLevels<>();
+    /** Like {@link #readyPartitions}, for slow store groups. All have the priority 0. */
+    private final TurnOrder<QueuePartition> slowPartitions;
+
+    private final long creationNanos;
 
     /** Partitions that have ready tasks, but await an index page. */
     private final Set<QueuePartition> loadingPartitions = new LinkedHashSet<>(2);
@@ -76,6 +82,9 @@ final class Selector {
     Selector(String text, Dispatcher dispatcher) {
         this.text = text;
         this.dispatcher = dispatcher;
+        readyPartitions = new TurnOrder<>(dispatcher.context::getNanos);
+        slowPartitions = new TurnOrder<>(dispatcher.context::getNanos);
+        creationNanos = dispatcher.context.getNanos();
         fanOutTimer = dispatcher.context.timers.create(this::widenFanOut);
         loadTimer = dispatcher.context.timers.create(() -> dispatcher.markChanged(this));
     }
@@ -93,7 +102,6 @@ final class Selector {
         pageWaiters.remove(subscription);
         dispatcher.markChanged(this);
         if (!Iterables.isEmpty(getSubscriptions())) return false;
-        readyPartitions.forEach(priorityPartitions::remove);
         readyPartitions.clear();
         slowPartitions.clear();
         evictedQueues.clear();
@@ -119,7 +127,6 @@ final class Selector {
     void deactivate(Subscription subscription) {
         activeSubscriptions.remove(subscription);
         subscription.activeSelectors.remove(this);
-        subscription.priorityTurns.setPriority(this, 0);
         addInactive(subscription);
         dispatcher.markChanged(subscription);
     }
@@ -130,10 +137,8 @@ final class Selector {
         // Their gateways may be keeping credits from the slow tasks.
         if (!isSlow && readyPartitions.isEmpty() && !slowPartitions.isEmpty())
             activeSubscriptions.forEach(dispatcher::markChanged);
-        getPartitions(isSlow).add(partition);
-        int previousPriority = priorityPartitions.getMaxPriority();
-        priorityPartitions.setPriority(partition, isSlow ? 0 : partition.readyTasks.getPriority());
-        if (priorityPartitions.getMaxPriority() > previousPriority) activeSubscriptions.forEach(this::publishPriority);
+        if (isSlow) slowPartitions.add(partition, 0);
+        else updatePriority(partition);
         if (partition.reloadCause == QueuePartition.ReloadCause.SELECTOR) {
             if (countRetainablePartitions() > 0 && retainedPartitions.add(partition))
                 dispatcher.retainedPartitionCount++;
@@ -141,6 +146,16 @@ final class Selector {
             deferredPartition = partition;
         }
         dispatcher.markChanged(this);
+    }
+
+    private void updatePriority(QueuePartition partition) {
+        int priority = partition.readyTasks.getPriority();
+        boolean isHighest = priority > readyPartitions.getMaxPriority();
+        if (!readyPartitions.add(partition, priority) || activeSubscriptions.isEmpty()) return;
+        for (Subscription subscription : activeSubscriptions) {
+            subscription.priorityTurns.addLevel(this, priority);
+            if (isHighest) dispatcher.markChanged(subscription);
+        }
     }
 
     void releasePartition(QueuePartition partition) {
@@ -163,24 +178,28 @@ final class Selector {
         }
     }
 
-    private ObjectLinkedOpenHashSet<QueuePartition> getPartitions(boolean isSlow) {
+    private TurnOrder<QueuePartition> getPartitions(boolean isSlow) {
         return isSlow ? slowPartitions : readyPartitions;
     }
 
     void markLoading(QueuePartition partition) {
-        getPartitions(dispatcher.isSlow(partition)).remove(partition);
-        priorityPartitions.remove(partition);
+        getPartitions(dispatcher.isSlow(partition)).suspend(partition);
         loadingPartitions.add(partition);
         if (deferredPartition == null) deferredPartition = partition;
         dispatcher.markChanged(this);
     }
 
     void removePartition(QueuePartition partition) {
+        readyPartitions.remove(partition);
+        slowPartitions.remove(partition);
+        suspendPartition(partition);
+    }
+
+    void suspendPartition(QueuePartition partition) {
         if (partition.equals(deferredPartition)) deferredPartition = null;
-        priorityPartitions.remove(partition);
         releasePartition(partition);
         stopLoading(partition);
-        getPartitions(dispatcher.isSlow(partition)).remove(partition);
+        getPartitions(dispatcher.isSlow(partition)).suspend(partition);
         if (readyPartitions.isEmpty()) dispatcher.markChanged(this);
     }
 
@@ -199,8 +218,8 @@ final class Selector {
         return loadingPartitions.contains(partition)
                 || retainedPartitions.contains(partition)
                 || partition.equals(deferredPartition)
-                || partition.equals(priorityPartitions.getFirst())
-                || partition.equals(Iterables.getFirst(getPartitions(dispatcher.isSlow(partition)), null));
+                || partition.equals(readyPartitions.findNext(Choice.ofPriority(readyPartitions.getMaxPriority())))
+                || partition.equals(getPartitions(dispatcher.isSlow(partition)).findNext(Choice.ANY));
     }
 
     private void loadEvictedPartitions(int maxCount) {
@@ -214,18 +233,35 @@ final class Selector {
         }
     }
 
-    /** Returns the partition that {@link #findReadyPartition} has found, and moves it behind the others. */
-    QueuePartition rotatePartitions(boolean isSlow) {
-        ObjectLinkedOpenHashSet<QueuePartition> partitions = getPartitions(isSlow);
-        QueuePartition partition = partitions.first();
+    /** {@code partition} is about to get a turn, which lets evicted partitions in. */
+    void beginTurn(QueuePartition partition) {
         if (partition.equals(deferredPartition)) deferredPartition = null;
-        partitions.addAndMoveToLast(partition);
-        if (evictedQueues.isEmpty()) return partition;
-        int loadCount = partitions.size() < READ_AHEAD_PARTITIONS ? 2 : 1;
+        if (evictedQueues.isEmpty()) return;
+        int loadCount = getPartitions(dispatcher.isSlow(partition)).size() < READ_AHEAD_PARTITIONS ? 2 : 1;
         // A partition that is not retained can be evicted before its turn, so it only replaces a drained one.
         boolean isLastTask = partition.countTasks(TaskState.READY) == 1 && partition.countTasks(TaskState.WAITING) == 0;
         loadEvictedPartitions(isLastTask ? loadCount : Math.min(loadCount, countRetainablePartitions()));
-        return partition;
+    }
+
+    /**
+     * Moves {@code partition}, which has leased a task, behind the others. Returns the age of that task or, for a standing backlog,
+     * the partition's wait for this turn. A backlog that is older than this selector has had no workers, and counts as standing.
+     */
+    long recordTurn(QueuePartition partition) {
+        long ageNanos = partition.readyTasks.findLastLeasedAgeMillis() * MILLISECOND;
+        long readyNanos = dispatcher.context.getNanos() - ageNanos;
+        boolean hasAge = ageNanos >= MIN_AGE_NANOS && ageNanos <= MAX_AGE_NANOS && readyNanos >= creationNanos;
+        long waitNanos = getPartitions(dispatcher.isSlow(partition))
+                .recordTurn(partition, hasAge ? readyNanos : TurnOrder.NO_AGE);
+        return hasAge ? ageNanos : waitNanos;
+    }
+
+    long findMaxWaitNanos(Choice choice) {
+        return readyPartitions.findMaxWaitNanos(choice);
+    }
+
+    long findMinReadyNanos(Choice choice) {
+        return readyPartitions.findMinReadyNanos(choice);
     }
 
     /** Counts the loading partitions and evicted queues. If there is one, {@code subscription} is served again after it. */
@@ -247,34 +283,20 @@ final class Selector {
 
     @Nullable
     QueuePartition findReadyPartition(boolean isSlow) {
-        ObjectLinkedOpenHashSet<QueuePartition> partitions = getPartitions(isSlow);
-        while (!partitions.isEmpty()) {
-            QueuePartition partition = partitions.first();
-            if (partition.readyTasks.isDispatchable()) return partition;
-            dispatcher.index.removePartition(partition);
+        return findPartition(Choice.ANY, isSlow);
+    }
+
+    /** Returns a dispatchable partition, or null if none has a priority of {@code choice}. */
+    @Nullable
+    QueuePartition findPartition(Choice choice, boolean isSlow) {
+        TurnOrder<QueuePartition> partitions = getPartitions(isSlow);
+        for (QueuePartition partition; (partition = partitions.findNext(choice)) != null; ) {
+            if (!partition.readyTasks.isDispatchable()) dispatcher.index.suspendPartition(partition);
+            else if (partitions.getMaxPriority() == 0
+                    || partitions.getPriority(partition) == partition.readyTasks.getPriority()) return partition;
+            else updatePriority(partition);
         }
         return null;
-    }
-
-    /** Returns the highest priority of a dispatchable partition. If that is above 0, it is the first of {@link #priorityPartitions}. */
-    int findMaxPriority() {
-        for (QueuePartition partition; (partition = priorityPartitions.getFirst()) != null; ) {
-            int priority = partition.readyTasks.getPriority();
-            if (!partition.readyTasks.isDispatchable()) dispatcher.index.removePartition(partition);
-            else if (priority == priorityPartitions.getMaxPriority()) return priority;
-            else priorityPartitions.setPriority(partition, priority);
-        }
-        return 0;
-    }
-
-    /** It may count partitions that are no longer dispatchable. */
-    boolean hasPartitionBelow(int priority) {
-        return readyPartitions.size() > priorityPartitions.countElements(priority);
-    }
-
-    private void publishPriority(Subscription subscription) {
-        subscription.priorityTurns.setPriority(this, priorityPartitions.getMaxPriority());
-        dispatcher.markChanged(subscription);
     }
 
     /** Returns whether a partition is dispatchable, loading or evicted with ready tasks. It may visit all of them. */
@@ -282,7 +304,7 @@ final class Selector {
         Predicate<QueuePartition> isIncluded = partition -> includesRateLimited || !partition.hasRateLimit();
         return loadingPartitions.stream().anyMatch(isIncluded)
                 || evictedQueues.stream().anyMatch(queue -> includesRateLimited || !queue.hasRateLimit())
-                || Stream.concat(readyPartitions.stream(), slowPartitions.stream())
+                || Streams.stream(Iterables.concat(readyPartitions, slowPartitions))
                         .anyMatch(isIncluded.and(partition -> partition.readyTasks.isDispatchable()));
     }
 
@@ -356,7 +378,8 @@ final class Selector {
             subscription.idleSelectors.remove(this);
         }
         subscription.activeSelectors.add(this);
-        publishPriority(subscription);
+        readyPartitions.forEachPriority(priority -> subscription.priorityTurns.addLevel(this, priority));
+        dispatcher.markChanged(subscription);
     }
 
     private void addInactive(Subscription subscription) {

@@ -1,15 +1,18 @@
 package io.fenceq.core.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -35,12 +38,17 @@ final class SelectorIndex {
     private final Map<String, Selector> selectorsByName = new HashMap<>();
     private final Map<String, Selector> selectorsByPrefix = new HashMap<>();
     private final SortedMultiset<Integer> prefixLengths = TreeMultiset.create();
-    private final IdentityHashMap<QueuePartition, Entry> entriesByPartition = new IdentityHashMap<>();
+    /** In the order of their sequences. */
+    private final Object2ObjectSortedMap<QueuePartition, Entry> entriesByPartition =
+            new Object2ObjectLinkedOpenHashMap<>();
+
+    /** Only a new selector needs this order, so it lacks the entries from {@link #firstUnsortedSequence} on. */
     private final SortedMap<Position, Entry> entriesByPosition = new TreeMap<>(POSITION_ORDER);
     /** The queues whose evicted partitions have dispatchable tasks. */
     private final SortedMap<Position, EvictedQueue> evictedQueuesByPosition = new TreeMap<>(POSITION_ORDER);
 
     private long nextSequence;
+    private long firstUnsortedSequence;
 
     SelectorIndex(Function<String, Selector> selectorFactory, Consumer<QueuePartition> removalListener) {
         this.selectorFactory = selectorFactory;
@@ -71,7 +79,6 @@ final class SelectorIndex {
             String name = partition.getQueueName();
             entry = new Entry(partition, new Position(name, nextSequence++), findSelectors(name));
             entriesByPartition.put(partition, entry);
-            entriesByPosition.put(entry.position, entry);
         }
         for (Selector selector : entry.selectors) selector.markReady(partition);
     }
@@ -89,17 +96,29 @@ final class SelectorIndex {
         getSelectors(partition).forEach(selector -> selector.releasePartition(partition));
     }
 
+    /** {@code partition} is not dispatchable. If it only lacks a permit, it keeps its positions for the time when it has one. */
+    void suspendPartition(QueuePartition partition) {
+        if (!partition.readyTasks.isThrottled()) {
+            removePartition(partition);
+            return;
+        }
+        Entry entry = entriesByPartition.get(partition);
+        if (entry == null) return;
+        for (Selector selector : entry.selectors) selector.suspendPartition(partition);
+        removalListener.accept(partition);
+    }
+
     void removePartition(QueuePartition partition) {
         Entry entry = entriesByPartition.remove(partition);
         if (entry == null) return;
-        entriesByPosition.remove(entry.position);
+        if (entry.position.sequence < firstUnsortedSequence) entriesByPosition.remove(entry.position);
         for (Selector selector : entry.selectors) selector.removePartition(partition);
         removalListener.accept(partition);
     }
 
     /** Call when the slow store groups have changed. */
     void reclassifyPartitions() {
-        for (Entry entry : entriesByPosition.values())
+        for (Entry entry : entriesByPartition.values())
             entry.selectors.forEach(selector -> selector.reclassifyPartition(entry.partition));
     }
 
@@ -128,7 +147,7 @@ final class SelectorIndex {
         selector = selectorFactory.apply(text);
         getSelectorsByStem(text).put(Selectors.getStem(text), selector);
         if (Selectors.isPrefix(text)) prefixLengths.add(text.length() - 1);
-        for (Entry entry : findMatches(entriesByPosition, text)) {
+        for (Entry entry : findEntries(text)) {
             entry.selectors.add(selector);
             selector.markReady(entry.partition);
         }
@@ -139,7 +158,20 @@ final class SelectorIndex {
     void removeSelector(Selector selector) {
         getSelectorsByStem(selector.text).remove(Selectors.getStem(selector.text));
         if (Selectors.isPrefix(selector.text)) prefixLengths.remove(selector.text.length() - 1);
-        for (Entry entry : findMatches(entriesByPosition, selector.text)) entry.selectors.remove(selector);
+        for (Entry entry : findEntries(selector.text)) entry.selectors.remove(selector);
+    }
+
+    private Collection<Entry> findEntries(String text) {
+        if (!entriesByPartition.isEmpty()) {
+            var partitions = entriesByPartition.keySet().iterator(entriesByPartition.lastKey());
+            while (partitions.hasPrevious()) {
+                Entry entry = requireNonNull(entriesByPartition.get(partitions.previous()));
+                if (entry.position.sequence < firstUnsortedSequence) break;
+                entriesByPosition.put(entry.position, entry);
+            }
+        }
+        firstUnsortedSequence = nextSequence;
+        return findMatches(entriesByPosition, text);
     }
 
     private Map<String, Selector> getSelectorsByStem(String text) {

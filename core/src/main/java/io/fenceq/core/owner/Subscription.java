@@ -29,7 +29,8 @@ final class Subscription {
     /** It waits for a missed turn, and is in neither set above, so the other tasks are announced. */
     private @Nullable PendingPull heldPull;
 
-    // Maintained by Selector. The active ones are served round-robin; the idle ones must be told of new credits.
+    // Maintained by Selector. The active ones are in the order of their slow partitions' turns; the idle ones must be
+    // told of new credits.
     final ObjectLinkedOpenHashSet<Selector> activeSelectors = new ObjectLinkedOpenHashSet<>(1);
     final Set<Selector> idleSelectors = new LinkedHashSet<>(2);
 
@@ -174,7 +175,7 @@ final class Subscription {
         return findReadySelector(false) == null ? Announcement.SlowTasks.ALL : Announcement.SlowTasks.SOME;
     }
 
-    /** Serves the other selectors first. */
+    /** Serves the slow partitions of the other selectors first. */
     void rotateSelector(Selector selector) {
         if (activeSelectors.size() > 1 && activeSelectors.remove(selector)) activeSelectors.add(selector);
     }
@@ -187,14 +188,6 @@ final class Subscription {
             taskCount += selector.estimateReadyTasks();
         }
         return (int) Math.min(MAX_ANNOUNCED_TASKS, taskCount);
-    }
-
-    /** Returns whether some ready tasks seem to be below {@code maxPriority}, which is the highest. */
-    boolean hasLowerPriorities(int maxPriority) {
-        return maxPriority > 0
-                && Iterables.any(
-                        Iterables.limit(activeSelectors, MAX_COUNTED_SELECTORS),
-                        selector -> selector.hasPartitionBelow(maxPriority));
     }
 
     private Set<PendingPull> getPulls(PendingPull pull) {

@@ -25,6 +25,10 @@ final class LeasePermitPool extends PermitPool {
         this.leases = leases;
     }
 
+    void setReadyCount(long readyCount) {
+        leases.readyCount = readyCount;
+    }
+
     void requestReport() {
         scheduleReport(REPORT_DELAY_NANOS);
     }

@@ -27,7 +27,7 @@ final class LimitedLeases {
     /** False once the ledger has answered that a shared limit has only a rate. The leases are then counted, but not reported. */
     boolean isCounted;
 
-    /** Under a queue's own limit, the ready tasks of its partition at the latest start or end of a lease. */
+    /** The ready tasks of the partition that has last started or ended a lease. */
     long readyCount;
 
     private final ShardLeaseLimits.LimitId id;
@@ -137,9 +137,9 @@ final class LimitedLeases {
         }
     }
 
-    /** The latest attempt to lease a task may have taken one of {@link #readyCount}. */
+    /** Applies only to a queue's own limit. The latest attempt to lease a task may have taken one of {@link #readyCount}. */
     boolean hasBacklog() {
-        return readyCount > 1;
+        return readyCount > 1 && limit.getSharedName().isEmpty();
     }
 
     /** The leases count until {@link #endRelease}, because a next owner may still find them. */

@@ -43,7 +43,6 @@ public final class PartitionLimiter {
     private final List<PermitPool> pools = new ArrayList<>(2);
 
     private final int ownPoolCount;
-    private final @Nullable LimitedLeases ownLeases;
     private final Runnable onAvailable;
     // One permit of each of the first pools.
     private final List<HeldPermit> reservedPermits = new ArrayList<>(2);
@@ -51,6 +50,10 @@ public final class PartitionLimiter {
     private int pendingCount;
     private long progressNanos;
     private long skipNanos = NEVER;
+
+    /** The turn that a lease at {@link #skipNanos} would have given, so the wait in the second pool delays no later turn. */
+    private long turnAfterSkip;
+
     private boolean isClosed;
     private boolean isSkipped;
     private @Nullable RatePermitPool sharedRatePool;
@@ -70,8 +73,8 @@ public final class PartitionLimiter {
         this.onAvailable = onAvailable;
         QueueSettings settings = queue.getSettings();
         if (includesRates && settings.getMaxDispatchPerSecond() > 0) pools.add(allPools.acquireOwnPool(queue));
-        ownLeases = settings.getMaxLeased() > 0 ? leaseLimits.getOwnLeases(queue) : null;
-        if (ownLeases != null) pools.add(ownLeases.acquirePool(false));
+        if (settings.getMaxLeased() > 0)
+            pools.add(leaseLimits.getOwnLeases(queue).acquirePool(false));
         ownPoolCount = pools.size();
         if (!settings.getRateLimit().isEmpty()) addSharedPools(/* includesLeases= */ !includesRates, includesRates);
         turn = allPools.allocateTurn();
@@ -108,7 +111,9 @@ public final class PartitionLimiter {
 
     /** Call before each attempt to lease a task, and at the end of a lease. The partitions of a queue divide its limit on leased tasks by their backlogs. */
     public void setReadyCount(long readyCount) {
-        if (ownLeases != null) ownLeases.readyCount = readyCount;
+        for (PermitPool pool : pools) {
+            if (pool instanceof LeasePermitPool leasePool) leasePool.setReadyCount(readyCount);
+        }
     }
 
     /** Returns a permit, or requests {@code demandCount} permits and returns null; {@code onAvailable} then runs soon, or for a rare credit within {@code maxWaitNanos}. */
@@ -124,9 +129,10 @@ public final class PartitionLimiter {
         var permit = new Permit(new ArrayList<>(reservedPermits));
         reservedPermits.clear();
         reservationTimer.cancel();
+        long nextTurn = isSkipped ? turnAfterSkip : allPools.allocateTurn();
         if (isSkipped) replaceSharedPools(/* isNowSkipped= */ false, hasSharedLeasePool);
         skipNanos = NEVER;
-        turn = allPools.allocateTurn();
+        turn = nextTurn;
         requestNanos = NEVER;
         rareIntervalNanos = 0;
         creditWaitEndNanos = 0;
@@ -196,7 +202,10 @@ public final class PartitionLimiter {
         if (sharedRatePool == null || isSkipped) return;
         if (getSharedPools().stream().noneMatch(pool -> !pool.isAvailable() && pool.hasSkipped(this))) return;
         long nowNanos = allPools.context.getNanos();
-        skipNanos = Math.min(skipNanos, nowNanos);
+        if (skipNanos == NEVER) {
+            skipNanos = nowNanos;
+            turnAfterSkip = allPools.allocateTurn();
+        }
         if (nowNanos - skipNanos >= MAX_SKIPPED_NANOS) replaceSharedPools(/* isNowSkipped= */ true, hasSharedLeasePool);
     }
 

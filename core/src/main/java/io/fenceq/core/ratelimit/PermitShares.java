@@ -7,7 +7,7 @@ import java.util.Map;
 
 /**
  * Divides a limit on leased tasks among its holders and waiters: one permit for each, and the rest in proportion to their demands. So
- * the partitions of a queue get equal waiting times, and the waiters of a shared limit get equal shares.
+ * the partitions of a queue get equal waiting times, and the waiters and backlogs of a shared limit get equal shares.
  */
 final class PermitShares {
     private final int maxLeased;
@@ -17,8 +17,13 @@ final class PermitShares {
 
     PermitShares(int maxLeased, boolean isShared, Map<Long, Holder> holdersById, List<Long> waiterIds) {
         this.maxLeased = maxLeased;
-        holdersById.forEach(
-                (id, holder) -> demandsByHolderId.put(id, LeaseLedger.countPermits(holder) + holder.getReadyCount()));
+        // A holder with a backlog demands as much as a waiter. Otherwise each would lose its share as soon as it has
+        // it.
+        holdersById.forEach((id, holder) -> demandsByHolderId.put(
+                id,
+                isShared && holder.getReadyCount() > 1
+                        ? maxLeased
+                        : LeaseLedger.countPermits(holder) + holder.getReadyCount()));
         for (long waiterId : waiterIds) {
             if (isShared) demandsByHolderId.put(waiterId, (long) maxLeased);
             else demandsByHolderId.putIfAbsent(waiterId, 1L);

@@ -31,6 +31,10 @@ public final class StreamSession extends Session {
 
     private final WorkerPools pools;
     private final Subscription subscription;
+    // Copies from the subscription, which each task would otherwise load from memory.
+    private final boolean allowsDeferredResponses;
+    private final boolean omitsIdempotencyKey;
+
     private final WorkerLiveness liveness;
     private final ArrayDeque<EndedSession> endedSessions = new ArrayDeque<>(0);
     // The worker's clock is at least this far ahead of the broker's, since its timestamps arrive late.
@@ -50,6 +54,8 @@ public final class StreamSession extends Session {
         this.pools = pools;
         this.stream = stream;
         this.subscription = subscription;
+        allowsDeferredResponses = subscription.getDefersCompletionResponses();
+        omitsIdempotencyKey = subscription.getOmitIdempotencyKey();
         liveness = new WorkerLiveness(pools.context, subscription, this::offerCredits);
         pools.addSession(this);
         mayHaveLostHandOut = subscription.getResumed();
@@ -76,7 +82,7 @@ public final class StreamSession extends Session {
     }
 
     public boolean defersCompletionResponses() {
-        return subscription.getDefersCompletionResponses() && !isStopped;
+        return allowsDeferredResponses && !isStopped;
     }
 
     public void grantCredits(long credits) {
@@ -151,7 +157,7 @@ public final class StreamSession extends Session {
 
     @Override
     void onHandOut(HandOutReader handOut, long leaseStartNanos) {
-        ByteString idempotencyKey = subscription.getOmitIdempotencyKey()
+        ByteString idempotencyKey = omitsIdempotencyKey
                 ? ByteString.EMPTY
                 : ByteString.copyFromUtf8(IdempotencyKeys.computeKey(handOut.parseTask()));
         long deadlineMillis =

@@ -22,6 +22,9 @@ final class WorkerLiveness {
     private long deadlineNanos;
     private boolean isSilent;
 
+    /** While set, {@link #timer} runs at or before {@link #deadlineNanos}. */
+    private boolean isTimerScheduled;
+
     WorkerLiveness(Context context, Subscription subscription, Runnable onSilence) {
         this.context = context;
         this.onSilence = onSilence;
@@ -51,12 +54,14 @@ final class WorkerLiveness {
     }
 
     private void setDeadline(long nanos) {
+        if (!isTimerScheduled || nanos < deadlineNanos) timer.scheduleBy(nanos);
+        isTimerScheduled = true;
         deadlineNanos = nanos;
-        timer.scheduleBy(nanos);
     }
 
     private void checkDeadline() {
         isSilent = context.getNanos() >= deadlineNanos;
+        isTimerScheduled = !isSilent;
         if (isSilent) onSilence.run();
         else timer.scheduleBy(deadlineNanos);
     }

@@ -19,6 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,8 @@ public final class WorkerPool {
         boolean isPreferred;
         int priority;
         boolean hasLowerPriorities;
+        int meanWaitMillis;
+        int lowerMeanWaitMillis;
 
         /** Of its next pull. */
         Pull.Turn turn = Pull.Turn.UNDECIDED;
@@ -86,6 +90,8 @@ public final class WorkerPool {
     // The announcing owners that also have tasks below their highest priority.
     private final Set<OwnerCredits> multiPriorityOwners = new HashSet<>();
     private final PriorityShare priorityShare = new PriorityShare();
+    private final AgeTurns highestAgeTurns = new AgeTurns();
+    private final AgeTurns lowerAgeTurns = new AgeTurns();
     // The owners that have announced only tasks of slow store groups. They are in neither set above.
     private final Set<OwnerCredits> slowOwners = new LinkedHashSet<>();
     private final Set<Session> freeSessions = new LinkedHashSet<>();
@@ -146,7 +152,7 @@ public final class WorkerPool {
         else if (session.freeCredits > 0 && session.isWaitingPoll()) freePolls.add(session);
         else freePolls.remove(session);
         if (session.freeCredits == 0) freeSessions.remove(session);
-        else freeSessions.add(session);
+        else if (session.freeCredits == delta) freeSessions.add(session);
         if (delta > 0) pools.markChanged(this);
     }
 
@@ -189,6 +195,8 @@ public final class WorkerPool {
         owner.slowTasks = announcement.getSlowTasks();
         owner.priority = announcement.getPriority();
         owner.hasLowerPriorities = announcement.getHasLowerPriorities();
+        owner.meanWaitMillis = announcement.getMeanWaitMillis();
+        owner.lowerMeanWaitMillis = announcement.getLowerMeanWaitMillis();
         setAnnouncedTasks(owner, announcement.getTaskCount());
         pools.markChanged(this);
     }
@@ -295,26 +303,43 @@ public final class WorkerPool {
 
     /** The highest priority has a rotation of its own, so its turns cost no owner its position in the regular order. */
     private OwnerCredits chooseAnnouncingOwner() {
-        boolean isFairTurn = (answerCount + 1) % PULLS_PER_FAIR_TURN == 0 || preferredOwners.isEmpty();
-        Set<OwnerCredits> candidates = isFairTurn ? announcingOwners : preferredOwners;
-        OwnerCredits owner = candidates.iterator().next();
-        if (needsPriorityTurns()) {
-            boolean isPriorityTurn = priorityShare.isPriorityTurn();
-            priorityShare.recordTurn(isPriorityTurn);
-            owner = isPriorityTurn
-                    ? priorityOwners.rotateFirst()
-                    : requireNonNull(
-                            Iterables.find(Iterables.concat(candidates, announcingOwners), this::needsLowerTurn));
-            owner.turn = isPriorityTurn ? Pull.Turn.HIGHEST_PRIORITY : Pull.Turn.LOWER_PRIORITIES;
-            if (isPriorityTurn) return owner;
-        } else if (priorityOwners.getMaxPriority() == 0) {
+        if (!needsPriorityTurns()) {
             // The announcement of a ready task with a priority may be on its way.
-            priorityShare.recordUncontestedTurn();
+            if (priorityOwners.getMaxPriority() == 0) priorityShare.recordUncontestedTurn();
+            return chooseInRegularOrder(owner -> true, highestAgeTurns, owner -> owner.meanWaitMillis);
         }
+        boolean isPriorityTurn = priorityShare.isPriorityTurn();
+        priorityShare.recordTurn(isPriorityTurn);
+        OwnerCredits owner = isPriorityTurn
+                ? chooseOfHighestPriority()
+                : chooseInRegularOrder(this::needsLowerTurn, lowerAgeTurns, this::getLowerWaitMillis);
+        owner.turn = isPriorityTurn ? Pull.Turn.HIGHEST_PRIORITY : Pull.Turn.LOWER_PRIORITIES;
+        return owner;
+    }
+
+    private OwnerCredits chooseOfHighestPriority() {
+        OwnerCredits nextOwner = requireNonNull(priorityOwners.getFirst());
+        OwnerCredits delayedOwner = highestAgeTurns.takeTurn(
+                nextOwner, announcingOwners, owner -> owner.priority == nextOwner.priority ? owner.meanWaitMillis : 0);
+        return delayedOwner != null ? delayedOwner : priorityOwners.rotateFirst();
+    }
+
+    private OwnerCredits chooseInRegularOrder(
+            Predicate<OwnerCredits> isIncluded, AgeTurns ageTurns, ToIntFunction<OwnerCredits> toWaitMillis) {
+        boolean isFairTurn = (answerCount + 1) % PULLS_PER_FAIR_TURN == 0;
+        OwnerCredits owner = requireNonNull(Iterables.find(
+                isFairTurn ? announcingOwners : Iterables.concat(preferredOwners, announcingOwners), isIncluded::test));
+        OwnerCredits delayedOwner = ageTurns.takeTurn(owner, announcingOwners, toWaitMillis);
+        if (delayedOwner != null) return delayedOwner;
         answerCount++;
         moveToLast(announcingOwners, owner);
         moveToLast(preferredOwners, owner);
         return owner;
+    }
+
+    private int getLowerWaitMillis(OwnerCredits owner) {
+        if (owner.priority < priorityOwners.getMaxPriority()) return owner.meanWaitMillis;
+        return owner.hasLowerPriorities ? owner.lowerMeanWaitMillis : 0;
     }
 
     /** While all owners have the highest priority and lower ones, each divides its own turns. */

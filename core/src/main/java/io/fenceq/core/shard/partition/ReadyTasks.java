@@ -80,7 +80,7 @@ public final class ReadyTasks implements Preloadable {
     }
 
     /** Returns whether the partition waits for the lease budget or for a rate limit. */
-    boolean isThrottled() {
+    public boolean isThrottled() {
         return isThrottled;
     }
 

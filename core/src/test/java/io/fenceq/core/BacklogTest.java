@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.store.ReadOperation;
 import java.util.List;
@@ -63,6 +64,7 @@ class BacklogTest {
         cachingBroker.createQueue("charges", "");
         for (int index = 0; index < 300; index++)
             cachingBroker.enqueueTasks("charges", "account-" + index, "charge-" + index);
+        cachingBroker.advanceMillis(CombinedTasks.MAX_WAIT_MILLIS + 1_000);
         cachingBroker.takeReads();
 
         cachingBroker.enqueueTasks("charges", "account-0", "refund-0");

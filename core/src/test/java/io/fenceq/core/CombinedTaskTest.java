@@ -36,6 +36,9 @@ class CombinedTaskTest {
     private static final Set<Byte> TASK_TABLES =
             Set.of(RowKeys.COMBINED_TASK, RowKeys.BODY, LEASED_INDEX, RowKeys.KEY, RowKeys.TASK);
 
+    private static final Set<Byte> WAITING_INDEXES =
+            Set.of(RowKeys.SUCCESSOR, RowKeys.getStateTable(TaskState.READY), RowKeys.getStateTable(TaskState.WAITING));
+
     /** Has no row cache, so a row that is neither pinned nor stored is missing at once. */
     private SingleBroker broker = new SingleBroker();
 
@@ -75,7 +78,11 @@ class CombinedTaskTest {
         }
 
         assertEquals(charge.getTaskId(), broker.getTask("q", "charge").getTaskId());
-        assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, LEASED_INDEX), listStoredTables());
+        assertEquals(
+                isRestore
+                        ? List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, LEASED_INDEX)
+                        : List.of(RowKeys.COMBINED_TASK),
+                listStoredTables());
         broker.enqueueTasks("q", "account", "refund");
         assertEquals(TaskState.WAITING, broker.getTask("q", "refund").getState());
         broker.advanceMillis(31_000);
@@ -114,28 +121,106 @@ class CombinedTaskTest {
         }
 
         @Test
-        void splitsASuccessorThatHasWaitedForASecond() {
+        void splitsASuccessorThatHasWaitedForTenSeconds() {
             broker.enqueueTasks("q", "account", "refund");
+            broker.advanceMillis(9_900);
+            assertEquals(Collections.nCopies(2, RowKeys.COMBINED_TASK), listStoredTables());
+            broker.advanceMillis(110);
+            assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+        }
+
+        @Test
+        void combinesTheTasksOfAQueueWithoutLeasesUntilItsBacklogIsOld() {
+            broker.createQueue("backlog", "");
+            broker.enqueueTasks("backlog", "other", "payout");
+            assertEquals(Collections.nCopies(2, RowKeys.COMBINED_TASK), listStoredTables());
+
             broker.advanceMillis(CombinedTasks.MAX_WAIT_MILLIS + 10);
             assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+            broker.enqueueTasks("backlog", "third", "fee");
+            assertEquals(1, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+        }
+
+        /** A second copy would nearly double the bytes of a cluster that is catching up. */
+        @Test
+        void writesTheBodyOfAWaitingTaskOfAKilobyteOnce() {
+            String payload = "x".repeat(1_000);
+            broker.call(
+                    "enqueue_task {queue: 'q' task_key: 'payout' ordering_key: 'other' payload: '" + payload + "'}");
+            assertEquals(List.of(RowKeys.BODY, RowKeys.COMBINED_TASK, RowKeys.COMBINED_TASK), listStoredTables());
+
+            broker.restart();
+            LeasedTask payout = broker.leaseTask("payout");
+            broker.completeTask(payout);
+
+            assertEquals(payload, payout.getPayload().toStringUtf8());
+            assertEquals(List.of(RowKeys.BODY), listTablesWithValuesOfSize(payload.length()));
+        }
+
+        /** Its row is written at the enqueue and at the lease, and replaced by the retained row at the completion. */
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void writesFourMutationsForATaskThatWaitsForFiveSeconds(boolean isRestarted) {
+            int writeCount = broker.takeSnapshot().size();
+            List<String> taskKeys = new ArrayList<>();
+            for (int index = 0; index < 40; index++) {
+                taskKeys.add("payout-" + index);
+                broker.enqueueTasks("q", "other-" + index, "payout-" + index);
+            }
+            broker.advanceMillis(5_000);
+            if (isRestarted) broker.restart();
+
+            assertEquals(taskKeys, broker.drainTasks());
+            assertEquals(4 * taskKeys.size(), countMutationsSince(writeCount));
         }
 
         @Test
-        void storesTheTasksOfAQueueWithoutLeasesAsOrdinaryRows() {
-            broker.createQueue("backlog", "");
-            broker.enqueueTasks("backlog", "account", "payout");
-            assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+        void mergesCombinedTasksIntoAStoredBacklogInOrder() {
+            List<String> taskKeys = new ArrayList<>();
+            for (int index = 0; index < 40; index++) {
+                taskKeys.add("payout-" + index);
+                int payloadBytes = index % 10 < 3 ? CombinedTasks.MAX_BODY_BYTES + 1 : 1;
+                broker.call("enqueue_task {queue: 'q' task_key: 'payout-%d' payload: '%s'}"
+                        .formatted(index, "x".repeat(payloadBytes)));
+            }
+            assertEquals(1 + 28, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+
+            List<String> leasedKeys = new ArrayList<>();
+            for (int index = 0; index < taskKeys.size(); index++) {
+                Response response = broker.call("lease_tasks {queues: 'q' max_tasks: 1 wait_millis: 1000}");
+                leasedKeys.add(response.getLeaseTasks().getTasks(0).getTaskKey());
+            }
+            assertEquals(taskKeys, leasedKeys);
         }
 
-        /** Its lease would write the body again, which nearly doubles the bytes of a cluster that is catching up. */
         @Test
-        void storesAWaitingTaskOfAKilobyteAsOrdinaryRows() {
-            broker.call("enqueue_task {queue: 'q' task_key: 'payout' ordering_key: 'other' payload: '"
-                    + "x".repeat(1_000) + "'}");
-            assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, RowKeys.COMBINED_TASK), listStoredTables());
+        void splitsWaitingTasksWhoseMemoryLeasesNeed() throws TextFormat.ParseException {
+            broker = new SingleBroker(BrokerOptions.getDefaults()
+                    .scaleLimits(64.0 / BrokerOptions.getDefaults().maxLeases()));
+            enqueueForIdleWorker();
+            for (int index = 0; index < 100; index++) broker.enqueueTasks("q", "account", "refund-" + index);
+            int waitingCount = Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK) - 1;
+            assertTrue(waitingCount > 40 && waitingCount < 100, "waitingCount=" + waitingCount);
+
+            leaseAtEnqueue(40, "x");
+            broker.advanceMillis(1_000);
+
+            int remainingCount = Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK) - 41;
+            assertTrue(remainingCount > 0 && remainingCount < 40, "remainingCount=" + remainingCount);
         }
 
-        /** An index keeps four entries in memory, so the later successors and ready tasks need their index rows. */
+        @Test
+        void reportsTheAgeOfACombinedSuccessor() {
+            broker.enqueueTasks("q", "account", "refund");
+            broker.advanceMillis(5_000);
+
+            long heldMillis =
+                    broker.call("get_cluster {}").getGetCluster().getBacklog().getOldestHeldMillis();
+            assertEquals(5_000, (double) heldMillis, 1_000);
+            assertEquals(Collections.nCopies(2, RowKeys.COMBINED_TASK), listStoredTables());
+        }
+
+        /** The window of an index has four entries. */
         @ParameterizedTest
         @CsvSource({"3, false", "3, true", "9, false", "9, true"})
         void deliversWaitingTasksInOrder(int taskCount, boolean isRestarted) {
@@ -147,7 +232,7 @@ class CombinedTaskTest {
                 readyTasks.add("payout-" + index);
                 broker.enqueueTasks("q", "other-" + index, "payout-" + index);
             }
-            assertTrue(Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK) >= 7);
+            assertEquals(Collections.nCopies(2 * taskCount + 1, RowKeys.COMBINED_TASK), listStoredTables());
             if (isRestarted) broker.restart();
 
             assertEquals(readyTasks, broker.drainTasks());
@@ -162,8 +247,7 @@ class CombinedTaskTest {
             broker.enqueueTasks("q", "other", "debit", "credit", "payout");
             assertEquals(Collections.nCopies(6, RowKeys.COMBINED_TASK), listStoredTables());
             int firstWriteCount = broker.takeSnapshot().size();
-            // Like the later restarts, this resets the view version, with which the leases are acquired.
-            broker.restartWithWrites(broker.takeSnapshot());
+            replaceOwner(SingleBroker.OPTIONS);
             broker.advanceMillis(10);
             List<WriteOperation> writes = broker.takeSnapshot();
 
@@ -203,28 +287,44 @@ class CombinedTaskTest {
 
     /** A page has two rows, and one task is combined already. */
     @Test
-    void combinesUpToEightPagesAndSplitsThemAfterTakeover() throws TextFormat.ParseException {
-        broker.openStream(new ArrayList<>())
-                .onFrame(TextFormat.parse("subscription {queues: 'q' session_id: 8} credits: 100", ClientFrame.class));
-        for (int index = 0; index < 19; index++) {
-            broker.advanceMillis(10);
-            broker.enqueueTasks("q", "account-" + index, "payout-" + index);
-        }
-        assertEquals(16, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+    void combinesUpTo64PagesAndAdoptsThemWithoutAWrite() throws TextFormat.ParseException {
+        leaseAtEnqueue(131, "x");
+        assertEquals(128, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+        int writeCount = broker.takeSnapshot().size();
 
         broker.restart();
 
         assertEquals(TaskState.LEASED, broker.getTask("q", "charge").getState());
-        assertEquals(20, Collections.frequency(listStoredTables(), LEASED_INDEX));
+        assertEquals(0, countMutationsSince(writeCount));
+        broker.advanceMillis(31_000);
+        assertEquals(
+                132,
+                broker.call("get_queue {queue: 'q'}").getGetQueue().getCounts().getReady());
     }
 
     @Test
-    void keepsOnePageOfOldLeasesCombined() throws TextFormat.ParseException {
-        leaseAtEnqueue(9, "x");
-        broker.advanceMillis(2 * CombinedTasks.MAX_WAIT_MILLIS);
+    void splitsTheLeasesThatExceedHalfOfTheNextOwnersBudget() throws TextFormat.ParseException {
+        leaseAtEnqueue(19, "x");
 
-        assertEquals(2, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
-        assertEquals(8, Collections.frequency(listStoredTables(), LEASED_INDEX));
+        replaceOwner(SingleBroker.OPTIONS.scaleLimits(16.0 / 4096));
+
+        assertEquals(TaskState.LEASED, broker.getTask("q", "charge").getState());
+        assertEquals(9, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+        assertEquals(11, Collections.frequency(listStoredTables(), LEASED_INDEX));
+    }
+
+    @Test
+    void writesOneRowForAnExtensionOfAnOldLease() throws TextFormat.ParseException {
+        leaseAtEnqueue(9, "x");
+        int writeCount = broker.takeSnapshot().size();
+        broker.advanceMillis(20_000);
+
+        broker.call("extend_lease {receipt: '" + charge.getReceipt() + "' lease_millis: 60000}");
+
+        assertEquals(1, countMutationsSince(writeCount));
+        broker.restart();
+        broker.advanceMillis(50_000);
+        assertEquals(TaskState.LEASED, broker.getTask("q", "charge").getState());
     }
 
     @Test
@@ -256,12 +356,7 @@ class CombinedTaskTest {
         broker.restart();
         broker.advanceMillis(31_000);
 
-        List<Byte> tablesWithPayload = new ArrayList<>();
-        broker.convertSnapshot((key, value) -> {
-            if (value.length >= payload.length()) tablesWithPayload.add(key[0]);
-            return value;
-        });
-        assertEquals(List.of(RowKeys.BODY), tablesWithPayload);
+        assertEquals(List.of(RowKeys.BODY), listTablesWithValuesOfSize(payload.length()));
         assertEquals(
                 Set.of("payload of charge", payload),
                 broker.leaseTasks().stream()
@@ -272,9 +367,8 @@ class CombinedTaskTest {
     @Test
     void splitsEachPageOfATakeoverBeforeItReadsTheNext() throws TextFormat.ParseException {
         leaseAtEnqueue(9, "x");
-        broker.takeReads();
 
-        broker.restart();
+        replaceOwner(SingleBroker.OPTIONS.scaleLimits(1.0 / 4096));
         broker.getTask("q", "charge");
 
         List<Long> minSequences = new ArrayList<>();
@@ -285,6 +379,35 @@ class CombinedTaskTest {
         }
         assertTrue(minSequences.size() >= 4, minSequences::toString);
         assertEquals(minSequences.size(), Set.copyOf(minSequences).size(), minSequences::toString);
+    }
+
+    /** Like a later restart, this resets the view version, with which the leases are acquired. */
+    private void replaceOwner(BrokerOptions options) {
+        List<WriteOperation> writes = broker.takeSnapshot();
+        broker = new SingleBroker(options);
+        broker.restartWithWrites(writes);
+    }
+
+    /** Returns the number of puts and deletes of tasks, ordering keys and indexes since the first {@code writeCount} writes. */
+    private int countMutationsSince(int writeCount) {
+        List<WriteOperation> writes = broker.takeSnapshot();
+        List<Byte> tables = new ArrayList<>();
+        for (WriteOperation operation : writes.subList(writeCount, writes.size())) {
+            if (!(operation instanceof WriteOperation.Commit commit)) continue;
+            commit.mutations().forEach(new Mutations.Visitor() {
+                @Override
+                public void put(byte[] key, byte[] value, long expiresAtMillis) {
+                    tables.add(key[0]);
+                }
+
+                @Override
+                public void delete(byte[] key) {
+                    tables.add(key[0]);
+                }
+            });
+        }
+        tables.removeIf(table -> !TASK_TABLES.contains(table) && !WAITING_INDEXES.contains(table));
+        return tables.size();
     }
 
     private void leaseAtEnqueue(int taskCount, String payload) throws TextFormat.ParseException {
@@ -312,6 +435,16 @@ class CombinedTaskTest {
         assertEquals(
                 1,
                 broker.call("search_tasks {text: 'account'}").getSearchTasks().getOrderingKeysCount());
+    }
+
+    /** Returns the table of each put so far whose value has at least {@code minBytes}. */
+    private List<Byte> listTablesWithValuesOfSize(int minBytes) {
+        List<Byte> tables = new ArrayList<>();
+        broker.convertSnapshot((key, value) -> {
+            if (value.length >= minBytes) tables.add(key[0]);
+            return value;
+        });
+        return tables;
     }
 
     private List<String> listTaskKeys(TaskState state) {

@@ -221,7 +221,7 @@ final class LoadModel implements Clock {
                     boolean isTaskRow = key[0] == RowKeys.TASK || key[0] == RowKeys.COMBINED_TASK;
                     long nanos = rowNanos * ((isTaskRow ? 1 : 0) + (value.length >> 10));
                     storeBusyUntilNanos += isResent ? nanos / 2 : nanos;
-                    if (checkpointedRowCost > 0 && key[0] == RowKeys.TASK) {
+                    if (checkpointedRowCost > 0 && isTaskRow) {
                         Long lastNanos = lastWriteNanosByKey.put(ByteString.copyFrom(key), nowNanos);
                         if (lastNanos != null && lastNanos / CHECKPOINT_NANOS != nowNanos / CHECKPOINT_NANOS)
                             storeBusyUntilNanos += checkpointedRowCost * rowNanos;

@@ -130,8 +130,13 @@ class SharedGroupTest {
                 .mapToInt(read ->
                         read instanceof ReadOperation.Get get ? get.keys().size() : 0)
                 .sum();
+        long orderingKeyCount = reads.stream()
+                .flatMap(read -> read instanceof ReadOperation.Get get ? get.keys().stream() : Stream.empty())
+                .filter(key -> key[0] == RowKeys.KEY)
+                .count();
+        assertEquals(1, orderingKeyCount, "both combined tasks have the same ordering key");
         // Two shards have many partitions, and a partition has three keys.
-        assertTrue(keyCount <= 2 * 3 * options.getMaxIdlePartitions(), "keyCount=" + keyCount);
+        assertTrue(keyCount - orderingKeyCount <= 2L * 3 * options.getMaxIdlePartitions(), "keyCount=" + keyCount);
         assertEquals(QUEUE_COUNT, backlog.getCounts().getCompleted());
         assertEquals(backlog.getCounts(), surveyBacklog().getCounts());
         assertEquals(List.of("charge", "refund"), broker.drainTasks());

@@ -107,9 +107,7 @@ final class BacklogSurvey {
                 }
                 hasMissingPages |= oldestReadyMillis < 0;
                 sum.addPartition(partition, oldestReadyMillis);
-                if (partition.countTasks(TaskState.WAITING) > 0)
-                    waitingEntries.add(waitingAges.getEntry(
-                            partition.getStorage(), partition.getQueueId(), partition.getQueueName()));
+                if (partition.countTasks(TaskState.WAITING) > 0) waitingEntries.add(waitingAges.getEntry(partition));
             } else if (!remainingBacklogs.isEmpty()) {
                 addEvictedBacklog(remainingBacklogs.remove());
             } else if (evictedQueues.isEmpty()) {

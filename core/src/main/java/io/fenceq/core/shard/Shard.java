@@ -14,6 +14,7 @@ import io.fenceq.core.shard.feed.Feeds;
 import io.fenceq.core.shard.lifecycle.TaskLifecycle;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.operation.OperationScheduler;
+import io.fenceq.core.shard.partition.BacklogDetector;
 import io.fenceq.core.shard.partition.LeaseGrant;
 import io.fenceq.core.shard.partition.PartitionOperations;
 import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
@@ -32,6 +33,7 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ShardLocation;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -71,7 +73,8 @@ public final class Shard implements Preloadable {
         tenure = new Tenure(context, resources.pipelines, location, lease, new TenureListener());
         reader = new ShardReader(resources.pipelines, tenure);
         storage = new ShardStorage(context, resources.storage, tenure, reader, this::countUnretiredTasks);
-        combinedTasks = new CombinedTasks(storage, task -> getPartition(task).countTasks(TaskState.LEASED) > 0);
+        combinedTasks = new CombinedTasks(
+                storage, resources.waitingTaskBudget, task -> BacklogDetector.expectsLease(getPartition(task), task));
         dataLoss = new DataLossRow(storage);
         splits = new Splits(storage, resources.ancestorFilters);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener, this::hasFeed);
@@ -220,9 +223,14 @@ public final class Shard implements Preloadable {
     public void open() {
         isLoaded = true;
         partitions.countLimitedLeases();
+        combinedTasks.open();
+        List<TaskRow> adoptedLeases = new ArrayList<>();
+        lifecycle.deadlines.forEachLease(adoptedLeases::add);
+        adoptedLeases.forEach(task -> LeaseNotices.sendNotice(this, task));
+        boolean hasUnloadedLeases = countTasks(TaskState.LEASED) > adoptedLeases.size();
         boolean hasDelayedTasks = hasTasks(TaskState.DELAYED);
         lifecycle.deadlines.start(hasDelayedTasks, hasTasks(TaskState.SCHEDULED), leaseScanner::recordOmittedLease);
-        if (hasTasks(TaskState.LEASED)) leaseScanner.loadInheritedLeases();
+        if (hasUnloadedLeases) leaseScanner.loadInheritedLeases();
         leaseRenewal.scheduleRenewal();
         if (hasDelayedTasks && !format.areTimersMigrated()) {
             operations.execute(new TimerMigration(this, RowKeys.forTable(RowKeys.TIMER)));
@@ -262,6 +270,11 @@ public final class Shard implements Preloadable {
         @Override
         public boolean isShardOpen() {
             return isOpen();
+        }
+
+        @Override
+        public @Nullable TaskRow findFirstCombinedWaitingTask(long queueId) {
+            return combinedTasks.findFirstWaitingTask(queueId);
         }
 
         @Override

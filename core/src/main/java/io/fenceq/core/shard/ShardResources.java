@@ -11,6 +11,7 @@ import io.fenceq.core.shard.operation.OperationMemory;
 import io.fenceq.core.shard.partition.BrokerLeases;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.PartitionResources;
+import io.fenceq.core.shard.row.WaitingTaskBudget;
 import io.fenceq.core.shard.storage.RowResources;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class ShardResources {
     public final StorePipelines pipelines;
     public final RowKeys rowKeys = new RowKeys();
     final RowResources storage;
+    final WaitingTaskBudget waitingTaskBudget;
     final AncestorFilters ancestorFilters;
     public final PartitionResources partitions;
     private final List<OperationMemory> operationMemoryByGroup = new ArrayList<>();
@@ -52,6 +54,7 @@ public final class ShardResources {
         permitPools = new PermitPools(context);
         partitions = new PartitionResources(context, brokerLeases, permitPools, evictionListener);
         storage = new RowResources(context.options);
+        waitingTaskBudget = new WaitingTaskBudget(context.options, partitions.leaseBudget::getOwnWeight);
         ancestorFilters = new AncestorFilters(context, pipelines, storage.filterBudget);
     }
 

@@ -74,7 +74,7 @@ public final class TaskDeadlines implements Preloadable {
 
     /** Returns false if the lease of {@code task} does not fit into memory. */
     public boolean canHoldLease(TaskRow task) {
-        if (task.leaseIndex >= 0 || leaseBudget.canHoldInheritedLease()) return true;
+        if (task.leaseIndex >= 0 || canHoldInheritedLeases(1)) return true;
         if (isDue(task)) return leaseBudget.canHoldExpiredLease() || leases.isEmpty() || !isDue(leases.getFirst());
         return task.gatewayId != 0 && leaseBudget.canHoldNewLease();
     }
@@ -90,9 +90,21 @@ public final class TaskDeadlines implements Preloadable {
 
     public void addLease(TaskRow task) {
         if (!canHoldLease(task)) {
+            // Only the index of leases leads to it from now on.
+            task.requireOwnRows();
             requireNonNull(onLeaseOmitted).accept(task);
             return;
         }
+        holdLease(task);
+    }
+
+    /** Returns whether {@code leaseCount} further leases of an earlier tenure fit into memory. */
+    public boolean canHoldInheritedLeases(int leaseCount) {
+        return leaseCount == 0 || leaseBudget.canHoldInheritedLeases(leaseCount);
+    }
+
+    /** Like {@link #addLease}, after the caller has checked the memory. */
+    public void holdLease(TaskRow task) {
         if (!leases.add(task)) return;
         storage.rows.pin(task);
         storage.rows.pin(operations.partitions.getPartition(task));
@@ -147,6 +159,8 @@ public final class TaskDeadlines implements Preloadable {
     }
 
     private void startDueOperations() {
+        // Until the shard opens, an ordering key may lack some of its tasks.
+        if (onLeaseOmitted == null) return;
         long nowMillis = storage.tenure.getShardTimeMillis();
         int remainingCount = MAX_PENDING_EXPIRATIONS - pendingExpirationCount;
         for (; remainingCount > 0 && !isBlocked() && !leases.isEmpty(); remainingCount--) {

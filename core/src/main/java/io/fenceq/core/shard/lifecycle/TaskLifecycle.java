@@ -141,8 +141,9 @@ public final class TaskLifecycle implements DeadlineHandler, Preloadable {
             detachBody(task);
             setState(task, TaskState.SCHEDULED, options.getScheduleAt());
         } else {
-            appendTask(task, toDeadline(options.getDelayMillis()));
+            assignTaskId(task, partition);
             combinedTasks.addTask(task, partition);
+            appendTask(task, partition, toDeadline(options.getDelayMillis()));
         }
         events.publishEvent(task, partition, TaskEvent.Type.ENQUEUED);
         storage.context.metrics.increment(Counter.ENQUEUED_TASKS);
@@ -574,15 +575,19 @@ public final class TaskLifecycle implements DeadlineHandler, Preloadable {
     }
 
     private void appendExistingTask(TaskRow task, long dueMillis) {
-        appendTask(task, dueMillis);
+        QueuePartition partition = partitions.getPartition(task);
+        assignTaskId(task, partition);
+        appendTask(task, partition, dueMillis);
         events.publishEvent(task, TaskEvent.Type.APPENDED, "");
     }
 
-    /** Gives the task the next ID, and puts it last in the order of its key. The caller has called {@link #requireAppend}. */
-    private void appendTask(TaskRow task, long dueMillis) {
-        QueuePartition partition = partitions.getPartition(task);
+    private void assignTaskId(TaskRow task, QueuePartition partition) {
         storage.tenure.skipTaskIds(partition.getDescriptor().getGroup().getTaskIdFloor());
         task.record.taskId = storage.tenure.allocateTaskId();
+    }
+
+    /** Puts a task that has just got its ID last in the order of its key. The caller has called {@link #requireAppend}. */
+    private void appendTask(TaskRow task, QueuePartition partition, long dueMillis) {
         task.isInIndexWindow = true;
         if (task.record.bodyId == 0) storage.tenure.requestCommit(task.record.bodyBytes);
         partitions.getOriginPartition(task).counters.advanceReadWatermark(task.record.taskId);
@@ -727,6 +732,7 @@ public final class TaskLifecycle implements DeadlineHandler, Preloadable {
     private void setStepState(TaskRow task, QueuePartition partition, TaskState state, long deadlineMillis) {
         TaskState previousState = task.getState();
         task.markChanged();
+        if (previousState == TaskState.LEASED && state != previousState) task.requireOwnRows();
         switch (previousState) {
             case READY -> partition.readyTasks.removeTask(task, /* isLeased= */ state == TaskState.LEASED);
             case DELAYED, SCHEDULED -> deadlines.removeDelayedTask(task);

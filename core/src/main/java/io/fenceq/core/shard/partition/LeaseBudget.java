@@ -51,9 +51,9 @@ public final class LeaseBudget {
         if (!waitingPartitionsByQueueId.isEmpty()) waitingPartitionsByQueueId.remove(partition.getQueueId(), partition);
     }
 
-    /** Returns whether a further lease of an earlier tenure fits into memory. These leave half of the budget to new leases. */
-    public boolean canHoldInheritedLease() {
-        return getBrokerWeight() <= maxWeight / 2;
+    /** Returns whether {@code leaseCount} further leases of an earlier tenure fit into memory. These leave half of the budget to new leases. */
+    public boolean canHoldInheritedLeases(int leaseCount) {
+        return getBrokerWeight() + leaseCount - 1 <= maxWeight / 2;
     }
 
     /** New leases exceed the budget, because every queue gets one. */

@@ -2,6 +2,7 @@ package io.fenceq.core.shard.partition;
 
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
+import io.fenceq.core.shard.row.TaskRow;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the operations that a partition needs on its shard. */
@@ -15,6 +16,10 @@ public interface PartitionOperations {
 
     /** Returns whether the shard has been loaded, and is not closed. */
     boolean isShardOpen();
+
+    /** Returns the first of the partition's tasks in the state WAITING that have no row in its index, or null. */
+    @Nullable
+    TaskRow findFirstCombinedWaitingTask(long queueId);
 
     /** Starts to lease the task of {@code pointer}, which was taken from the ready index. */
     PendingLease startLease(QueuePartition partition, IndexEntry pointer, LeaseGrant grant, @Nullable Permit permit);

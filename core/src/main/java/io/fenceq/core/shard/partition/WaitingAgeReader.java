@@ -47,7 +47,14 @@ public final class WaitingAgeReader {
         batchTimer = context.timers.create(this::startBatch);
     }
 
-    /** The partition has waiting tasks. */
+    /** {@code partition} has waiting tasks. */
+    public Entry getEntry(QueuePartition partition) {
+        Entry entry = getEntry(partition.getStorage(), partition.getQueueId(), partition.getQueueName());
+        entry.operations = partition.partitions.operations;
+        return entry;
+    }
+
+    /** The evicted partition has waiting tasks. */
     public Entry getEntry(ShardStorage storage, long queueId, String queueName) {
         return usedEntries.computeIfAbsent(
                 new PartitionKey(storage, queueId),
@@ -89,6 +96,13 @@ public final class WaitingAgeReader {
         private long nextFullScanNanos;
         private long ageMillis;
 
+        /** Null while the partition has only been evicted, and so has had no combined task. */
+        private @Nullable PartitionOperations operations;
+
+        // Of the first combined task when the latest read began.
+        private long combinedTaskId;
+        private long combinedAgeMillis;
+
         private Entry(ShardStorage storage, long queueId, String queueName) {
             this.storage = storage;
             this.queueId = queueId;
@@ -106,6 +120,9 @@ public final class WaitingAgeReader {
                 fromTaskId = 0;
                 nextFullScanNanos = context.getNanos() + FULL_SCAN_INTERVAL_NANOS;
             }
+            TaskRow combined = operations == null ? null : operations.findFirstCombinedWaitingTask(queueId);
+            combinedTaskId = combined == null ? Long.MAX_VALUE : combined.record.taskId;
+            combinedAgeMillis = combined == null ? 0 : context.getWallMillis() - combined.record.enqueuedAt;
             byte table = RowKeys.getStateTable(TaskState.WAITING);
             storage.reader.scanRows(
                     RowKeys.forPair(table, queueId, fromTaskId),
@@ -121,8 +138,9 @@ public final class WaitingAgeReader {
             storage.reader.readRow(
                     pointer.taskRow().toKeyBytes(RowKeys.TASK), TaskRow.estimateBytes(pointer), value -> {
                         long waitMillis = value == null ? 0 : computeAgeMillis(TaskRecords.parseRecord(value));
-                        // Until then, an earlier task may still be combined, and get its index row later.
-                        if (waitMillis > 2 * CombinedTasks.MAX_WAIT_MILLIS) fromTaskId = pointer.taskId();
+                        // Until then, the commit that gives an earlier task its index row may be pending.
+                        if (waitMillis > 2 * CombinedTasks.MAX_WAIT_MILLIS)
+                            fromTaskId = Math.min(pointer.taskId(), combinedTaskId);
                         finishRead(waitMillis);
                     });
         }
@@ -140,7 +158,7 @@ public final class WaitingAgeReader {
         }
 
         private void finishRead(long newAgeMillis) {
-            ageMillis = newAgeMillis;
+            ageMillis = Math.max(newAgeMillis, combinedAgeMillis);
             pendingEntries.remove(this);
             Runnable onEnd = onBatchEnded;
             if (!pendingEntries.isEmpty() || onEnd == null) return;

@@ -4,17 +4,20 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.CombinedTask;
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -24,79 +27,98 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The young tasks of one shard that are each stored as one {@code CombinedTask} row, instead of the rows of the task, its body and
- * its indexes. An ordering key whose tasks are all combined needs no row either. A task can be combined from its creation through
- * its first lease. The next change after that, which is nearly always its completion, splits it into the ordinary rows. So do a
- * wait of a second, a scan whose page has its index row, and the next owner before it opens the shard. A shard keeps only one page
- * of leases combined for longer than a second, which bounds the work of that owner. See journal/combined-rows.md.
+ * The tasks of one shard that are each stored as one {@code CombinedTask} row, instead of the rows of the task, its body and its
+ * indexes. An ordering key whose tasks are all combined needs no row either. A task can be combined from its creation to the end of
+ * its first lease. That change, which is nearly always its completion, splits it into the ordinary rows. So do a long wait, a
+ * shortage of memory, and a scan whose page has its index row. The next owner reads all combined rows before it opens the shard. See
+ * journal/combined-rows.md and journal/waiting-tasks.md.
  *
- * <p>Invariant: a combined task is pinned in memory with its body, its ordering key and its partition, and is in the window of each
- * of its indexes, so no read needs their rows. Whatever reads those tables without the row cache must ask this class.
+ * <p>Invariant: a combined task is pinned in memory with its ordering key and its partition, and each of its indexes has its entry
+ * in memory, so no read needs their rows. Whatever reads those tables without the row cache must ask this class.
  */
 public final class CombinedTasks implements Preloadable {
     /** A leased task keeps a body up to this size in memory. */
     public static final int MAX_BODY_BYTES = 2_560;
 
-    /** The time after which a task that awaits its first lease has its ordinary rows. */
-    public static final long MAX_WAIT_MILLIS = 1_000;
+    /** The time after which a task that awaits its first lease from one owner gets its ordinary rows. */
+    public static final long MAX_WAIT_MILLIS = 10_000;
 
     /** A larger body has its ordinary row from the start, so that no split and no later lease writes it again. */
     static final int MAX_INLINE_BODY_BYTES = 512;
 
-    /** Bounds a takeover's delay. A saturated shard has leased several pages of tasks, and then needs the cheap rows most. */
-    private static final int MAX_PAGE_COUNT = 8;
+    /** Bounds a takeover's delay. */
+    private static final int MAX_PAGE_COUNT = 64;
+
+    /** The heap size of a waiting task with its ordering key and its index entry, without its texts and its body. */
+    private static final int WAITING_TASK_BYTES = 1_000;
+
+    /** The deadline of a task until its first commit decides whether it waits, and until the shard opens. */
+    private static final long PENDING_DEADLINE = TaskSlots.NO_DEADLINE - 1;
+
+    private static final long MAX_WAIT_NANOS = MAX_WAIT_MILLIS * MILLISECOND;
+    private static final long BUDGET_CHECK_INTERVAL_NANOS = 1_000 * MILLISECOND;
+    private static final long SPLIT_INTERVAL_NANOS = 20 * MILLISECOND;
 
     private final ShardStorage storage;
-    private final Predicate<TaskRow> isPartitionConsumed;
+    private final WaitingTaskBudget budget;
+    private final Predicate<TaskRow> expectsLease;
     private final Timers.Timer waitTimer;
-    private final List<@Nullable TaskRow> tasksBySlot = new ArrayList<>();
-    private final IntArrayList freeSlots = new IntArrayList();
+    private final TaskSlots slots = new TaskSlots();
 
-    /** The tasks below this ID existed at the previous check of their waits. */
-    private long checkedTaskIdLimit;
+    /** A lower bound on the deadlines of the waiting tasks. */
+    private long minDeadlineNanos = TaskSlots.NO_DEADLINE;
 
     private int unleasedCount;
     private boolean isClosed;
 
-    /** {@code isPartitionConsumed} tells whether workers have tasks of a task's partition. If not, its tasks start a backlog. */
-    public CombinedTasks(ShardStorage storage, Predicate<TaskRow> isPartitionConsumed) {
+    /** {@code expectsLease} is false for a task that would probably take memory only to be split later. */
+    public CombinedTasks(ShardStorage storage, WaitingTaskBudget budget, Predicate<TaskRow> expectsLease) {
+        this.expectsLease = expectsLease;
         this.storage = storage;
-        this.isPartitionConsumed = isPartitionConsumed;
+        this.budget = budget;
         waitTimer = storage.context.timers.create(this::splitOldTasks);
     }
 
     @Override
     public int preloadMemory() {
-        return freeSlots.elements().length + (tasksBySlot.isEmpty() || tasksBySlot.get(0) == null ? 0 : 1);
+        return slots.preloadMemory();
     }
 
     public int getMaxTaskCount() {
         return MAX_PAGE_COUNT * storage.context.options.maxPageRows();
     }
 
-    /** Call when {@code task} has been created and appended. Its state at the end of each commit decides whether it stays combined. */
+    /** Call when the new {@code task} has its ID, before it joins an index. Its state at the end of each commit decides whether it stays combined. */
     public void addTask(TaskRow task, Row partition) {
-        checkState(task.combinedTasks == null, "taskId=%s is already combined", task.record.taskId);
-        if (!task.isInIndexWindow
-                || !task.isNewInOpenCommit()
-                || task.record.bodyBytes > MAX_BODY_BYTES
-                || countTasks() >= getMaxTaskCount()) return;
-        if (freeSlots.isEmpty()) {
-            freeSlots.add(tasksBySlot.size());
-            tasksBySlot.add(null);
+        if (task.isNewInOpenCommit()
+                && task.record.bodyBytes <= MAX_BODY_BYTES
+                && slots.countTasks() < getMaxTaskCount()) pinTask(task, partition);
+    }
+
+    /** Returns whether the budget has memory for the tasks of {@code rows} that are not leased. */
+    public boolean canAdoptTasks(List<CombinedTask> rows) {
+        long byteCount = 0;
+        for (CombinedTask row : rows) {
+            TaskRecord record = row.getRecord();
+            if (record.getState() != TaskState.LEASED)
+                byteCount += WAITING_TASK_BYTES + record.getSerializedSize() + record.getBodyBytes();
         }
-        task.combinedSlot = freeSlots.popInt();
-        tasksBySlot.set(task.combinedSlot, task);
-        if (hasExcessTasks()) scheduleWaitCheck();
-        task.combinedTasks = this;
-        task.combinedPartition = partition;
-        storage.rows.pin(task);
-        storage.rows.pin(partition);
-        KeyRow key = task.findKeyRow();
-        if (key == null) return;
-        task.combinedKey = key;
-        key.combinedTaskCount++;
-        storage.rows.pin(key);
+        return budget.hasCapacity(byteCount);
+    }
+
+    /** Keeps a task of an earlier tenure combined. Its ordering key is in memory. The caller adds it to its indexes next. */
+    public void adoptTask(TaskRow task, Row partition) {
+        pinTask(task, partition);
+        if (task.getState() == TaskState.LEASED) slots.setDeadlineNanos(task.combinedSlot, TaskSlots.NO_DEADLINE);
+        else reserveMemory(task);
+    }
+
+    /** Call when the shard opens. The deadlines of the adopted tasks differ, so that their splits are no burst. */
+    public void open() {
+        for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
+            if (slots.getDeadlineNanos(slot) == PENDING_DEADLINE && slots.getTask(slot).reservedBytes > 0)
+                startWait(slot, MAX_WAIT_NANOS - storage.context.random.nextLong(MAX_WAIT_NANOS / 2));
+        }
     }
 
     /**
@@ -109,9 +131,13 @@ public final class CombinedTasks implements Preloadable {
         boolean hasStateRows =
                 fromKey[0] >= RowKeys.STATE_INDEX && fromKey[0] <= RowKeys.getStateTable(TaskState.LEASED);
         if (!hasStateRows && fromKey[0] != RowKeys.SUCCESSOR) return null;
+        boolean includesLeases = hasStateRows && toKey[0] >= RowKeys.getStateTable(TaskState.LEASED);
+        long queueId = hasStateRows ? findCommonQueueId(fromKey, toKey) : 0;
         NavigableMap<byte[], TaskRow> tasksByKey = new TreeMap<>(Arrays::compareUnsigned);
-        for (TaskRow task : tasksBySlot) {
-            if (task == null) continue;
+        for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
+            if (queueId == 0 ? slots.getQueueId(slot) == 0 : slots.getQueueId(slot) != queueId) continue;
+            if (!includesLeases && slots.getDeadlineNanos(slot) == TaskSlots.NO_DEADLINE) continue;
+            TaskRow task = slots.getTask(slot);
             byte[] key = hasStateRows ? task.getStateKey() : task.getSuccessorKey();
             if (key == null || Arrays.compareUnsigned(key, fromKey) < 0 || Arrays.compareUnsigned(key, toKey) >= 0)
                 continue;
@@ -124,16 +150,35 @@ public final class CombinedTasks implements Preloadable {
         return unsplitKey;
     }
 
+    /** Returns 0 unless both keys of a state index begin with the same table and queue ID. */
+    private static long findCommonQueueId(byte[] fromKey, byte[] toKey) {
+        return Arrays.mismatch(fromKey, toKey) > Long.BYTES
+                ? ByteBuffer.wrap(fromKey).getLong(1)
+                : 0;
+    }
+
     /**
      * Returns the lowest ID of the queue's combined tasks, or {@link Long#MAX_VALUE}. Every other task that exists by now has a
      * body row from the next commit on.
      */
     public long findMinTaskId(long queueId) {
         long minTaskId = Long.MAX_VALUE;
-        for (TaskRow task : tasksBySlot) {
-            if (task != null && task.record.queueId == queueId) minTaskId = Math.min(minTaskId, task.record.taskId);
+        for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
+            if (slots.getQueueId(slot) == queueId) minTaskId = Math.min(minTaskId, slots.getTaskId(slot));
         }
         return minTaskId;
+    }
+
+    /** Returns the queue's combined task with the lowest ID among those in the state WAITING, or null. */
+    public @Nullable TaskRow findFirstWaitingTask(long queueId) {
+        TaskRow first = null;
+        for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
+            if (slots.getQueueId(slot) == queueId
+                    && slots.getDeadlineNanos(slot) != TaskSlots.NO_DEADLINE
+                    && (first == null || slots.getTaskId(slot) < first.record.taskId)
+                    && slots.getTask(slot).getState() == TaskState.WAITING) first = slots.getTask(slot);
+        }
+        return first;
     }
 
     /** Reports whether the store has the row of a task or an ordering key, or one that stands for it, without loading it. */
@@ -156,8 +201,8 @@ public final class CombinedTasks implements Preloadable {
     public void close() {
         isClosed = true;
         waitTimer.cancel();
-        for (TaskRow task : tasksBySlot) {
-            if (task != null) releaseMemory(task);
+        for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
+            if (slots.getDeadlineNanos(slot) != TaskSlots.NO_DEADLINE) releaseMemory(slots.getTask(slot));
         }
     }
 
@@ -166,30 +211,27 @@ public final class CombinedTasks implements Preloadable {
      * in memory until the store has the task's index rows.
      */
     void recordChange(TaskRow task) {
-        storage.tenure.requestCommit(task.hasInlineBody() ? task.record.bodyBytes : 0);
+        storage.tenure.requestCommit(task.hasBodyRow() ? 0 : task.record.bodyBytes);
         requireNonNull(task.combinedPartition).markChanged();
         if (task.combinedKey != null) task.combinedKey.markChanged();
     }
 
     /** Call when the changed {@code task} is encoded. Returns false, and removes it, if it needs the ordinary rows. */
     boolean retainTask(TaskRow task) {
-        releaseMemory(task);
         boolean isRetained = !isClosed
                 && task.record.bodyId == 0
-                && (task.getState() == TaskState.LEASED ? task.leaseIndex >= 0 : tryRetainUnleasedTask(task));
+                && (task.getState() == TaskState.LEASED ? tryRetainLease(task) : tryRetainUnleasedTask(task));
         if (!isRetained) removeTask(task);
         return isRetained;
     }
 
     /** {@code task} has changed in the open commit. */
     void removeTask(TaskRow task) {
-        checkState(
-                task.equals(tasksBySlot.set(task.combinedSlot, null)),
-                "taskId=%s has a wrong slot",
-                task.record.taskId);
-        freeSlots.add(task.combinedSlot);
+        slots.removeTask(task);
         releaseMemory(task);
         task.combinedTasks = null;
+        if (task.unstoredEntriesByIndex != null) task.unstoredEntriesByIndex.forEach(PagedIndex::recordStoredEntry);
+        task.unstoredEntriesByIndex = null;
         storage.rows.unpin(task);
         storage.rows.unpin(requireNonNull(task.combinedPartition));
         task.combinedPartition = null;
@@ -200,51 +242,85 @@ public final class CombinedTasks implements Preloadable {
         storage.rows.unpin(key);
     }
 
-    private boolean tryRetainUnleasedTask(TaskRow task) {
-        boolean isInOneIndex =
-                task.getState() == TaskState.READY ? task.record.getRank() == 0 : task.record.isSuccessor;
-        if (!isInOneIndex
-                || !task.hasInlineBody()
-                || !RecordCopies.isCopyable(task.record)
-                || !isPartitionConsumed.test(task)) return false;
-        int byteCount = task.estimateBytes();
-        if (!storage.rows.tryReserveBytes(byteCount)) return false;
-        task.reservedCacheBytes = byteCount;
-        if (unleasedCount++ == 0) scheduleWaitCheck();
+    private void pinTask(TaskRow task, Row partition) {
+        checkState(task.combinedTasks == null, "taskId=%s is already combined", task.record.taskId);
+        slots.addTask(task, PENDING_DEADLINE);
+        task.combinedTasks = this;
+        task.combinedPartition = partition;
+        storage.rows.pin(task);
+        storage.rows.pin(partition);
+        KeyRow key = task.findKeyRow();
+        if (key == null) return;
+        task.combinedKey = key;
+        key.combinedTaskCount++;
+        storage.rows.pin(key);
+    }
+
+    private boolean tryRetainLease(TaskRow task) {
+        if (task.leaseIndex < 0) return false;
+        releaseMemory(task);
+        slots.setDeadlineNanos(task.combinedSlot, TaskSlots.NO_DEADLINE);
+        task.unstoredEntriesByIndex = null;
         return true;
     }
 
+    private boolean tryRetainUnleasedTask(TaskRow task) {
+        boolean isInOneIndex =
+                task.getState() == TaskState.READY ? task.record.getRank() == 0 : task.record.isSuccessor;
+        if (!isInOneIndex || !RecordCopies.isCopyable(task.record)) return false;
+        if (task.reservedBytes > 0) return true;
+        if (!expectsLease.test(task) || !budget.hasCapacity(estimateBytes(task))) return false;
+        reserveMemory(task);
+        startWait(task.combinedSlot, MAX_WAIT_NANOS);
+        return true;
+    }
+
+    /** A body that is not in memory yet can be read ahead. */
+    private static int estimateBytes(TaskRow task) {
+        return WAITING_TASK_BYTES + task.countVariableBytes() + task.record.bodyBytes;
+    }
+
+    private void reserveMemory(TaskRow task) {
+        task.reservedBytes = estimateBytes(task);
+        budget.addBytes(task.reservedBytes);
+        unleasedCount++;
+    }
+
     private void releaseMemory(TaskRow task) {
-        if (task.reservedCacheBytes == 0) return;
-        storage.rows.releaseBytes(task.reservedCacheBytes);
-        task.reservedCacheBytes = 0;
+        if (task.reservedBytes == 0) return;
+        budget.addBytes(-task.reservedBytes);
+        task.reservedBytes = 0;
         unleasedCount--;
     }
 
-    private void scheduleWaitCheck() {
-        waitTimer.scheduleWithin(MAX_WAIT_MILLIS * MILLISECOND / 2);
+    private void startWait(int slot, long waitNanos) {
+        long deadlineNanos = storage.context.getNanos() + waitNanos;
+        slots.setDeadlineNanos(slot, deadlineNanos);
+        if (minDeadlineNanos == TaskSlots.NO_DEADLINE) waitTimer.scheduleWithin(BUDGET_CHECK_INTERVAL_NANOS);
+        minDeadlineNanos = Math.min(minDeadlineNanos, deadlineNanos);
     }
 
-    private int countTasks() {
-        return tasksBySlot.size() - freeSlots.size();
-    }
-
-    private boolean hasExcessTasks() {
-        return countTasks() > storage.context.options.maxPageRows();
-    }
-
+    /** Splits up to a page of tasks that have reached their deadline, or whose memory leases need. */
     private void splitOldTasks() {
-        for (int slot = 0; slot < tasksBySlot.size(); slot++) {
-            TaskRow task = tasksBySlot.get(slot);
-            if (task == null) continue;
-            boolean isOld = task.getState() == TaskState.LEASED
-                    ? hasExcessTasks()
-                            && storage.context.getNanos() - task.attemptStartNanos >= MAX_WAIT_MILLIS * MILLISECOND
-                    : task.record.taskId < checkedTaskIdLimit;
-            if (isOld) splitTask(task);
+        long nowNanos = storage.context.getNanos();
+        if (unleasedCount > 0 && (minDeadlineNanos <= nowNanos || budget.isExceeded())) {
+            int remainingCount = storage.context.options.maxPageRows();
+            minDeadlineNanos = nowNanos + MAX_WAIT_NANOS;
+            for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
+                long deadlineNanos = slots.getDeadlineNanos(slot);
+                if (deadlineNanos >= PENDING_DEADLINE) continue;
+                if ((deadlineNanos <= nowNanos || budget.isExceeded()) && remainingCount-- > 0)
+                    splitTask(slots.getTask(slot));
+                else minDeadlineNanos = Math.min(minDeadlineNanos, deadlineNanos);
+            }
         }
-        checkedTaskIdLimit = storage.tenure.getTaskIdLimit();
-        if (unleasedCount > 0 || hasExcessTasks()) scheduleWaitCheck();
+        if (unleasedCount == 0) {
+            minDeadlineNanos = TaskSlots.NO_DEADLINE;
+        } else {
+            long delayNanos = budget.isExceeded() ? 0 : minDeadlineNanos - nowNanos;
+            waitTimer.scheduleWithin(
+                    Longs.constrainToRange(delayNanos, SPLIT_INTERVAL_NANOS, BUDGET_CHECK_INTERVAL_NANOS));
+        }
     }
 
     private void splitTask(TaskRow task) {

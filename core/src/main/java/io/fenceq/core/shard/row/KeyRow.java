@@ -81,19 +81,30 @@ public final class KeyRow extends DigestRow {
         return currentTask != null;
     }
 
-    /** Gives a key whose tasks are all stored as combined rows its own row. Does nothing if it has one. */
+    /** Gives a key its own row, from those of its combined {@code tasks} that it has not adopted. Does nothing if it has one. */
     public void restoreFromTasks(List<Member> tasks) {
         if (isStored) return;
-        for (Member task : tasks) {
-            if (task.isSuccessor) {
-                addSuccessorCount(task.successorPriority, 1);
-            } else {
-                currentTask = task.taskRow;
-                currentTaskId = task.taskId;
-            }
-        }
-        checkState(successorCount == tasks.size() - 1, "the key of digest=%s needs one current task", digest);
+        tasks.forEach(this::restoreMember);
+        checkState(hasCurrentTask(), "the key of digest=%s has no current task", digest);
         markChanged();
+    }
+
+    /** Adds a task that stays combined in a takeover. The key must not change until it has all its tasks. */
+    public void adoptTask(TaskRow task) {
+        if (!isStored)
+            restoreMember(new Member(
+                    task.digest, task.record.taskId, task.record.isSuccessor, task.record.successorPriority));
+        if (task.record.isSuccessor) getSuccessors().add(task.getPointerWithCopy());
+    }
+
+    private void restoreMember(Member task) {
+        if (task.isSuccessor) {
+            addSuccessorCount(task.successorPriority, 1);
+        } else {
+            checkState(!hasCurrentTask(), "the key of digest=%s has two current tasks", digest);
+            currentTask = task.taskRow;
+            currentTaskId = task.taskId;
+        }
     }
 
     public RowDigest getCurrentTask() {
@@ -168,6 +179,7 @@ public final class KeyRow extends DigestRow {
     private void countSuccessor(TaskRow task, boolean isSuccessor) {
         task.record.isSuccessor = isSuccessor;
         addSuccessorCount(task.record.successorPriority, isSuccessor ? 1 : -1);
+        markChanged();
     }
 
     private void addSuccessorCount(int priority, int delta) {
@@ -177,7 +189,6 @@ public final class KeyRow extends DigestRow {
             successorPriorities.addCount(priority, delta);
         }
         successorVersion++;
-        markChanged();
     }
 
     @Override

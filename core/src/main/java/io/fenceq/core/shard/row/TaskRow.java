@@ -19,6 +19,7 @@ import io.fenceq.core.format.TaskRecords;
 import io.fenceq.core.proto.CombinedTask;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.shard.storage.DigestRow;
+import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.ReadWaiter;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
@@ -26,9 +27,11 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.Mutations;
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +78,7 @@ public final class TaskRow extends DigestRow {
 
     // Maintained by CombinedTasks. The references are null unless the task is combined.
     int combinedSlot;
-    int reservedCacheBytes;
+    int reservedBytes;
 
     @Nullable
     Row combinedPartition;
@@ -85,6 +88,9 @@ public final class TaskRow extends DigestRow {
 
     @Nullable
     KeyRow combinedKey;
+
+    @Nullable
+    Map<PagedIndex, IndexEntry> unstoredEntriesByIndex;
 
     // What the store holds once every sealed batch is committed.
     private byte @Nullable [] storedCombinedKey;
@@ -122,8 +128,8 @@ public final class TaskRow extends DigestRow {
         return task;
     }
 
-    /** Replaces the stored row {@code combinedKey} by the ordinary rows of its task, which is not in memory, with the next commit. */
-    public static void splitStoredRow(ShardStorage storage, byte[] combinedKey, CombinedTask combined) {
+    /** Adds the task of the stored row {@code combinedKey}, which is not in memory. The caller adopts or splits it at once. */
+    public static TaskRow restoreCombinedRow(ShardStorage storage, byte[] combinedKey, CombinedTask combined) {
         var task = new TaskRow(storage, RowDigest.fromRowKey(combined.getTaskRow()));
         task.record = new MutableTaskRecord(combined.getRecord());
         if (combined.getBody().size() < task.record.bodyBytes) task.storedBodyKey = task.getBodyKey();
@@ -133,17 +139,22 @@ public final class TaskRow extends DigestRow {
         task.isInIndexWindow = task.getState() == TaskState.LEASED;
         task.storedCombinedState = task.getState();
         storage.rows.addLoadedRow(task);
-        task.markChanged();
-        storage.tenure.requestCommit(combined.getBody().size());
+        return task;
     }
 
     @Override
     public void markChanged() {
         boolean isFirstChange = writeSequence != storage.tenure.getOpenSequence();
         super.markChanged();
-        if (combinedTasks == null || !isFirstChange) return;
-        combinedTasks.recordChange(this);
-        if (storedCombinedState == TaskState.LEASED) combinedTasks.removeTask(this);
+        if (combinedTasks != null && isFirstChange && storedCombinedKey != null) combinedTasks.recordChange(this);
+    }
+
+    @Override
+    protected boolean deferIndexRow(PagedIndex index, IndexEntry entry) {
+        if (combinedTasks == null) return false;
+        if (unstoredEntriesByIndex == null) unstoredEntriesByIndex = new Object2ObjectArrayMap<>(1);
+        unstoredEntriesByIndex.put(index, entry);
+        return true;
     }
 
     /** Returns whether no sealed commit has a row of this unfinished task. */
@@ -151,10 +162,11 @@ public final class TaskRow extends DigestRow {
         return storedStateKey == null && storedCombinedKey == null;
     }
 
-    @Override
+    /** Gives a combined task its ordinary rows with the next commit. */
     public void requireOwnRows() {
-        if (combinedTasks != null) markChanged();
-        if (combinedTasks != null) combinedTasks.removeTask(this);
+        if (combinedTasks == null) return;
+        markChanged();
+        combinedTasks.removeTask(this);
     }
 
     public TaskState getState() {
@@ -399,8 +411,12 @@ public final class TaskRow extends DigestRow {
     }
 
     /** Returns whether a combined row of this task includes the body, which each change then writes again. */
-    boolean hasInlineBody() {
+    public boolean hasInlineBody() {
         return record.bodyBytes <= CombinedTasks.MAX_INLINE_BODY_BYTES;
+    }
+
+    boolean hasBodyRow() {
+        return storedBodyKey != null;
     }
 
     private void putOrdinaryRows(Mutations.Builder mutations) {

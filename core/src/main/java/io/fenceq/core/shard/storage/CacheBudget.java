@@ -1,14 +1,11 @@
 package io.fenceq.core.shard.storage;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import org.jspecify.annotations.Nullable;
 
 /** The unpinned rows of all shards of one broker. Evicts the least recently used ones beyond a size limit. */
 final class CacheBudget {
     private final long maxBytes;
     private long usedBytes;
-    private long reservedBytes;
     private @Nullable Row oldest;
     private @Nullable Row newest;
 
@@ -23,19 +20,7 @@ final class CacheBudget {
         if (newest == null) oldest = row;
         else newest.newer = row;
         newest = row;
-        while (usedBytes + reservedBytes > maxBytes && oldest != null) oldest.storage.rows.evict(oldest);
-    }
-
-    /** Gives pinned rows up to half of the limit. */
-    boolean tryReserveBytes(int byteCount) {
-        if (reservedBytes + byteCount > maxBytes / 2) return false;
-        reservedBytes += byteCount;
-        return true;
-    }
-
-    void releaseBytes(int byteCount) {
-        reservedBytes -= byteCount;
-        checkState(reservedBytes >= 0, "the cache has reservedBytes=%s", reservedBytes);
+        while (usedBytes > maxBytes && oldest != null) oldest.storage.rows.evict(oldest);
     }
 
     /** Does nothing unless {@code row} was added. */

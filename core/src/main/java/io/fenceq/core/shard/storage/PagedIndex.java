@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.storage;
 
 import static io.fenceq.core.common.Context.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import io.fenceq.core.environment.Preloadable;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The front of an index of any size, in memory. The index rows themselves are written by {@code TaskRow}.
  *
  * <p>Invariant: {@code window} holds every entry below {@code cursor}, except those that a caller has taken. An entry
- * that is added below the cursor joins the window, and a window that grows too large lowers the cursor.
+ * that is added below the cursor joins the window, and a window that grows too large lowers the cursor. Each entry from the
+ * cursor on either has an index row, or is in {@code unstoredEntries}.
  */
 public final class PagedIndex implements Preloadable {
     private static final int MIN_PAGE_ROWS = 4;
@@ -51,6 +53,11 @@ public final class PagedIndex implements Preloadable {
     private final Function<IndexEntry, byte[]> toRowKey;
     private final SortedEntries window = new SortedEntries();
     private IndexEntry cursor;
+    // Those of combined tasks, which account for their memory. Most indexes never have one.
+    private @Nullable SortedEntries unstoredEntries;
+    // Whether the store may have an index row at or above the cursor. If not, the window is empty only if it is
+    // complete.
+    private boolean hasUnpagedRows;
     // The last commit that changes the index at or above the cursor. A page read must include it.
     private long unpagedWriteSequence;
     private int pageRows;
@@ -77,6 +84,7 @@ public final class PagedIndex implements Preloadable {
         this.budget = budget;
         this.toRowKey = toRowKey;
         cursor = minPosition;
+        hasUnpagedRows = !isComplete();
         pageRows = getMinPageRows();
     }
 
@@ -88,6 +96,7 @@ public final class PagedIndex implements Preloadable {
     /** Declares that a new index has no entries, which saves its first scan. */
     public void markEmpty() {
         cursor = END;
+        hasUnpagedRows = false;
     }
 
     /** Starts an empty window with the first entries of the index, in order. */
@@ -134,25 +143,26 @@ public final class PagedIndex implements Preloadable {
     public @Nullable IndexEntry takeFirst() {
         if (window.isEmpty()) return null;
         recordRemoval();
-        return window.removeFirst();
+        IndexEntry first = window.removeFirst();
+        refillWindow();
+        return first;
     }
 
     /** Returns whether the window is running low and the next page has not been requested. */
     public boolean needsPage() {
-        return load == null && !isComplete() && window.size() <= pageRows / 2;
+        return load == null && hasUnpagedRows && window.size() <= pageRows / 2;
     }
 
     /** Returns whether the entry is in the window. */
     public boolean add(IndexEntry entry) {
         if (IndexEntry.comparePositions(entry, cursor) >= 0) {
-            recordUnpagedChange(entry, true);
-            requireIndexRow(entry);
+            if (!tryAddUnstoredEntry(entry)) recordUnpagedChange(entry, true);
             return false;
         }
         if (window.add(entry)) budget.remainingEntries--;
         if (window.size() > 2 * getMaxPageRows()) {
             cursor = window.removeLast();
-            requireIndexRow(cursor);
+            if (!tryAddUnstoredEntry(cursor)) hasUnpagedRows = true;
             budget.remainingEntries++;
             unpagedWriteSequence = storage.tenure.getOpenSequence();
             if (load != null) load.isVoid = true;
@@ -161,8 +171,12 @@ public final class PagedIndex implements Preloadable {
     }
 
     public void remove(IndexEntry entry) {
-        if (IndexEntry.comparePositions(entry, cursor) >= 0) recordUnpagedChange(entry, false);
-        else if (window.remove(entry)) recordRemoval();
+        if (IndexEntry.comparePositions(entry, cursor) >= 0) {
+            if (removeUnstoredEntry(entry) == null) recordUnpagedChange(entry, false);
+        } else if (window.remove(entry) != null) {
+            recordRemoval();
+            refillWindow();
+        }
     }
 
     /** Reads the page at the cursor, then calls {@code callback}. The window can still be empty by then. */
@@ -180,13 +194,45 @@ public final class PagedIndex implements Preloadable {
     public void discard() {
         budget.remainingEntries += window.size();
         window.clear();
+        unstoredEntries = null;
         if (load != null) load.isVoid = true;
     }
 
-    /** A page read must find each entry that is not in the window. */
-    private void requireIndexRow(IndexEntry entry) {
+    /** Returns false if a page read will find {@code entry}. */
+    private boolean tryAddUnstoredEntry(IndexEntry entry) {
         Row task = storage.rows.findRow(RowKeys.TASK, entry.taskRow());
-        if (task != null) task.requireOwnRows();
+        if (task == null || !task.deferIndexRow(this, entry)) return false;
+        if (unstoredEntries == null) unstoredEntries = new SortedEntries();
+        unstoredEntries.add(entry);
+        return true;
+    }
+
+    /** The open commit writes the index row at {@code position}, unless its task has left the index. */
+    public void recordStoredEntry(IndexEntry position) {
+        IndexEntry entry = removeUnstoredEntry(position);
+        if (entry != null) recordUnpagedChange(entry, true);
+    }
+
+    private @Nullable IndexEntry removeUnstoredEntry(IndexEntry position) {
+        return unstoredEntries == null ? null : unstoredEntries.remove(position);
+    }
+
+    private IndexEntry peekUnstoredEntry() {
+        return unstoredEntries == null || unstoredEntries.isEmpty() ? END : unstoredEntries.get(0);
+    }
+
+    private void moveUnstoredEntry() {
+        if (window.add(requireNonNull(unstoredEntries).removeFirst())) budget.remainingEntries--;
+    }
+
+    /** Advances the cursor without a read, if no index row follows it. */
+    private void refillWindow() {
+        if (hasUnpagedRows || isComplete()) return;
+        // A pending read began at the old cursor.
+        if (load != null) load.isVoid = true;
+        for (cursor = peekUnstoredEntry();
+                !isComplete() && window.size() < getMaxPageRows();
+                cursor = peekUnstoredEntry()) moveUnstoredEntry();
     }
 
     private void recordRemoval() {
@@ -205,6 +251,7 @@ public final class PagedIndex implements Preloadable {
 
     private void recordUnpagedChange(IndexEntry entry, boolean isPresent) {
         unpagedWriteSequence = storage.tenure.getOpenSequence();
+        hasUnpagedRows |= isPresent;
         if (load == null || IndexEntry.comparePositions(entry, load.limit) >= 0) return;
         // put alone would keep the key of an earlier removal, which has only the fields that order the index.
         load.isPresentByEntry.remove(entry);
@@ -220,6 +267,7 @@ public final class PagedIndex implements Preloadable {
         storage.reader.scanRows(toRowKey.apply(cursor), toRowKey.apply(END), pageRows, page -> {
             load = null;
             if (!pageLoad.isVoid) mergePage(pageLoad, page);
+            refillWindow();
             pageLoad.callbacks.forEach(Runnable::run);
         });
     }
@@ -233,9 +281,17 @@ public final class PagedIndex implements Preloadable {
         }
         IndexEntry pageEnd = page.hasMore() ? getPositionAfter(last) : END;
         cursor = IndexEntry.comparePositions(pageEnd, pageLoad.limit) < 0 ? pageEnd : pageLoad.limit;
+        hasUnpagedRows = !isComplete();
+        IndexEntry unstored =
+                unstoredEntries != null && unstoredEntries.size() > pageRows ? unstoredEntries.get(pageRows) : END;
+        if (IndexEntry.comparePositions(unstored, cursor) < 0) {
+            cursor = unstored;
+            hasUnpagedRows |= isPresentByEntry.tailMap(cursor).containsValue(true);
+        }
         isPresentByEntry.headMap(cursor).forEach((entry, isPresent) -> {
             if (isPresent && window.add(entry)) budget.remainingEntries--;
         });
+        while (IndexEntry.comparePositions(peekUnstoredEntry(), cursor) < 0) moveUnstoredEntry();
     }
 
     private static IndexEntry getPositionAfter(IndexEntry entry) {

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.storage;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.lease.ShardReader;
 import io.fenceq.store.Mutations;
 import java.util.ArrayList;
@@ -77,8 +78,10 @@ public abstract class Row implements ShardReader.ValueCallback {
     /** The read of this row has found none. */
     protected void onAbsent() {}
 
-    /** Gives a task that has one row in place of its ordinary rows those rows, with the next commit. */
-    public void requireOwnRows() {}
+    /** Returns whether this is a task without index rows. If so, it calls {@link PagedIndex#recordStoredEntry} when it gets them. */
+    protected boolean deferIndexRow(PagedIndex index, IndexEntry entry) {
+        return false;
+    }
 
     /** Call with every change. */
     public void markChanged() {

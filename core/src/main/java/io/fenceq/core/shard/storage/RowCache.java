@@ -175,15 +175,6 @@ public final class RowCache implements Preloadable {
         }
     }
 
-    /** Takes memory from the cache for a row that stays pinned. Returns false if there is too little. */
-    public boolean tryReserveBytes(int byteCount) {
-        return budget.tryReserveBytes(byteCount);
-    }
-
-    public void releaseBytes(int byteCount) {
-        budget.releaseBytes(byteCount);
-    }
-
     public void evict(Row row) {
         budget.remove(row);
         if (row instanceof DigestRow digestRow) getTable(digestRow.getTable()).remove(digestRow);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted set of index entries in one array. Nearly all join at the end and leave at the front, which moves none of the
- * others. A window's size bounds what any other change moves.
+ * others. Any other change moves the entries on its shorter side.
  */
 final class SortedEntries implements Preloadable {
     private static final IndexEntry[] NO_ENTRIES = new IndexEntry[0];
@@ -55,19 +55,33 @@ final class SortedEntries implements Preloadable {
         int index = findIndex(entry);
         if (index >= 0) return false;
         index = ~index;
-        if (index < endIndex) System.arraycopy(entries, index, entries, index + 1, endIndex - index);
-        entries[index] = entry;
-        endIndex++;
+        if (startIndex > 0 && index - startIndex < endIndex - index) {
+            System.arraycopy(entries, startIndex, entries, startIndex - 1, index - startIndex);
+            entries[index - 1] = entry;
+            startIndex--;
+        } else {
+            if (index < endIndex) System.arraycopy(entries, index, entries, index + 1, endIndex - index);
+            entries[index] = entry;
+            endIndex++;
+        }
         return true;
     }
 
+    /** Returns the removed entry, or null if there is none at {@code position}. */
     @CanIgnoreReturnValue
-    boolean remove(IndexEntry position) {
+    @Nullable
+    IndexEntry remove(IndexEntry position) {
         int index = findIndex(position);
-        if (index < 0) return false;
-        if (index > startIndex) System.arraycopy(entries, startIndex, entries, startIndex + 1, index - startIndex);
-        removeFirst();
-        return true;
+        if (index < 0) return null;
+        IndexEntry entry = entries[index];
+        if (index - startIndex > endIndex - index) {
+            System.arraycopy(entries, index + 1, entries, index, endIndex - index - 1);
+            entries[--endIndex] = null;
+        } else {
+            if (index > startIndex) System.arraycopy(entries, startIndex, entries, startIndex + 1, index - startIndex);
+            removeFirst();
+        }
+        return entry;
     }
 
     @CanIgnoreReturnValue

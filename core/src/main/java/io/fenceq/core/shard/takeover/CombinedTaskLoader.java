@@ -8,6 +8,7 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.CombinedTask;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.operation.Operation;
+import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
@@ -22,8 +23,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits the previous owner's {@link CombinedTasks}, page by page, within one reservation of the owner's {@code OperationMemory}.
- * An ordering key gets its row before its first task is split, so a later takeover can continue after any commit.
+ * Reads the previous owner's {@link CombinedTasks}, page by page, within the owner's {@code OperationMemory}. It adopts them as they
+ * are, which writes nothing. From the first page that does not fit into the budgets on, it splits them instead. An ordering key then gets
+ * its row before its first task is split, so a later takeover can continue after any commit.
  */
 final class CombinedTaskLoader {
     /** A page ends early if its rows are larger than this on average. */
@@ -33,32 +35,56 @@ final class CombinedTaskLoader {
 
     private static final int HEAP_BYTES_PER_KEY_MEMBER = 200;
 
+    /** All shards read their first page at once, without a reservation. */
+    private static final int FIRST_PAGE_DIVISOR = 32;
+
+    private static final int PAGE_GROWTH_FACTOR = 4;
+
     private final Shard shard;
-    private @Nullable Boolean hasRows;
-    private @Nullable Runnable onSplit;
+    private final int maxPageRows;
+    private ReadResult.@Nullable Rows firstPage;
+    private @Nullable Runnable onFirstPage;
+    private Runnable onLoaded = () -> {};
+    private long adoptedCount;
 
     CombinedTaskLoader(Shard shard) {
         this.shard = shard;
+        maxPageRows = shard.context.options.maxPageRows();
     }
 
-    /** Finds out, beside the shard's first page, whether there is a combined row. */
+    /** Reads a small page beside the shard's first one. Most shards have no further combined row. */
     void startRead() {
-        scanPage(RowKeys.forTable(RowKeys.COMBINED_TASK), 1, page -> {
-            hasRows = !page.rows().isEmpty();
-            if (onSplit != null) splitTasks(onSplit);
+        scanPage(RowKeys.forTable(RowKeys.COMBINED_TASK), Math.max(1, maxPageRows / FIRST_PAGE_DIVISOR), page -> {
+            firstPage = page;
+            if (onFirstPage != null) onFirstPage.run();
         });
     }
 
-    /** Calls {@code callback} once the store has the ordinary rows. The shard's format has been checked, and its partitions are loaded. */
-    void splitTasks(Runnable callback) {
-        if (hasRows == null) onSplit = callback;
-        else if (hasRows) shard.operations.execute(new TableSplit(callback));
-        else callback.run();
+    /**
+     * Calls {@code callback} once each task is in memory or has its ordinary rows in the store. The shard's format has been checked, and
+     * its partitions are loaded.
+     *
+     * @param requiresOwnRows whether the caller reads the tasks' tables without the row cache
+     */
+    void loadTasks(boolean requiresOwnRows, Runnable callback) {
+        onLoaded = callback;
+        ReadResult.Rows page = firstPage;
+        firstPage = null;
+        if (page == null) onFirstPage = () -> loadTasks(requiresOwnRows, callback);
+        else if (page.rows().isEmpty()) callback.run();
+        else if (requiresOwnRows)
+            shard.operations.execute(new TableSplit(page.rows().get(0).key()));
+        else shard.operations.execute(new PageAdoption(page));
     }
 
     private void scanPage(byte[] fromKey, int maxRows, Consumer<ReadResult.Rows> callback) {
         byte[] toKey = RowKeys.forTable(RowKeys.COMBINED_TASK + 1);
         shard.reader.scanBytes(fromKey, toKey, maxRows, maxRows * STORED_BYTES_PER_ROW, callback);
+    }
+
+    /** Returns an upper bound on the combined rows that are not adopted. */
+    private long countRemainingTasks() {
+        return Math.min(shard.countUnretiredTasks(), shard.combinedTasks.getMaxTaskCount()) - adoptedCount;
     }
 
     private static List<CombinedTask> parseTasks(ReadResult.Rows page) {
@@ -77,10 +103,94 @@ final class CombinedTaskLoader {
         }
     }
 
-    /** Holds the reservation, and waits until the last page is committed. */
-    private final class TableSplit extends Operation {
-        private final Runnable onCommitted;
+    /** Reads a page unless it is given, and then its ordering keys. */
+    private final class PageAdoption extends Operation {
+        private final byte[] fromKey;
         private final int pageRows;
+        private ReadResult.@Nullable Rows page;
+        private @Nullable List<CombinedTask> tasks;
+        private final List<@Nullable KeyRow> keys = new ArrayList<>();
+
+        PageAdoption(byte[] fromKey, int pageRows) {
+            super(shard.operations);
+            this.fromKey = fromKey;
+            this.pageRows = pageRows;
+        }
+
+        PageAdoption(ReadResult.Rows page) {
+            this(page.rows().get(0).key(), page.rows().size());
+            this.page = page;
+        }
+
+        @Override
+        public void run() {
+            if (!requireMemory((long) pageRows * HEAP_BYTES_PER_ROW)) return;
+            if (page == null) {
+                beginWait();
+                scanPage(fromKey, pageRows, rows -> {
+                    page = rows;
+                    endWait();
+                });
+                return;
+            }
+            if (tasks == null) {
+                tasks = parseTasks(page);
+                for (CombinedTask task : tasks) {
+                    ByteString keyRow = task.getRecord().getKeyRow();
+                    keys.add(keyRow.isEmpty() ? null : requireKey(keyRow));
+                }
+            }
+            if (isWaiting()) return;
+            releaseMemory();
+            if (!canAdoptTasks(tasks)) {
+                shard.operations.execute(new TableSplit(fromKey));
+                return;
+            }
+            for (int index = 0; index < tasks.size(); index++)
+                adoptTask(
+                        TaskRow.restoreCombinedRow(
+                                shard.storage, page.rows().get(index).key(), tasks.get(index)),
+                        keys.get(index));
+            byte[] nextKey = RowKeys.getNextPageKey(page);
+            if (nextKey == null) onLoaded.run();
+            else if (!shard.lifecycle.deadlines.canHoldInheritedLeases(1))
+                shard.operations.execute(new TableSplit(nextKey));
+            else shard.operations.execute(new PageAdoption(nextKey, computeNextPageRows()));
+        }
+
+        /** Nearly all leases are combined, but most tasks of a backlog are not. */
+        private int computeNextPageRows() {
+            long expectedCount =
+                    Math.max(shard.countTasks(TaskState.LEASED) + pageRows, (long) PAGE_GROWTH_FACTOR * pageRows);
+            return (int)
+                    Longs.constrainToRange(Math.min(expectedCount, countRemainingTasks() + 1), 1, 2L * maxPageRows);
+        }
+
+        private boolean canAdoptTasks(List<CombinedTask> rows) {
+            long leaseCount = rows.stream()
+                    .filter(task -> task.getRecord().getState() == TaskState.LEASED)
+                    .count();
+            // A combined task pins its partition.
+            return shard.partitions.evicted.isEmpty()
+                    && shard.lifecycle.deadlines.canHoldInheritedLeases((int) leaseCount)
+                    && shard.combinedTasks.canAdoptTasks(rows);
+        }
+
+        private void adoptTask(TaskRow task, @Nullable KeyRow key) {
+            QueuePartition partition = shard.getPartition(task);
+            shard.combinedTasks.adoptTask(task, partition);
+            if (key != null) key.adoptTask(task);
+            if (task.getState() == TaskState.LEASED) shard.lifecycle.deadlines.holdLease(task);
+            else if (task.getState() == TaskState.READY) partition.readyTasks.returnTask(task);
+            adoptedCount++;
+        }
+    }
+
+    /** Splits the rows from {@code fromKey} on. It holds the reservation, and waits until the last page is committed. */
+    private final class TableSplit extends Operation {
+        private final byte[] fromKey;
+        private final int pageRows =
+                (int) Longs.constrainToRange(countRemainingTasks() + 1, 1, Math.max(1, maxPageRows / 2));
         private final boolean hasSuccessors = shard.countTasks(TaskState.WAITING) > 0;
 
         /** The tasks of all pages. It stays empty if no ordering key can have tasks in several pages. */
@@ -88,12 +198,9 @@ final class CombinedTaskLoader {
 
         private boolean isFinished;
 
-        TableSplit(Runnable onCommitted) {
+        TableSplit(byte[] fromKey) {
             super(shard.operations);
-            this.onCommitted = onCommitted;
-            int maxPageRows = shard.context.options.maxPageRows();
-            pageRows = (int) Longs.constrainToRange(
-                    shard.countTasks(TaskState.LEASED), Math.max(1, maxPageRows / 8), Math.max(1, maxPageRows / 2));
+            this.fromKey = fromKey;
         }
 
         @Override
@@ -102,7 +209,7 @@ final class CombinedTaskLoader {
                 releaseMemory();
             } else if (requireMemory(estimateBytes())) {
                 beginWait();
-                scanPage(RowKeys.forTable(RowKeys.COMBINED_TASK), pageRows, page -> {
+                scanPage(fromKey, pageRows, page -> {
                     if (hasSuccessors && page.hasMore()) collectKeyMembers(page);
                     else splitPage(page);
                 });
@@ -110,8 +217,7 @@ final class CombinedTaskLoader {
         }
 
         private long estimateBytes() {
-            long memberCount =
-                    hasSuccessors ? Math.min(shard.countUnretiredTasks(), shard.combinedTasks.getMaxTaskCount()) : 0;
+            long memberCount = hasSuccessors ? Math.max(0, countRemainingTasks()) : 0;
             return (long) pageRows * HEAP_BYTES_PER_ROW + memberCount * HEAP_BYTES_PER_KEY_MEMBER;
         }
 
@@ -119,7 +225,7 @@ final class CombinedTaskLoader {
             addKeyMembers(parseTasks(page), membersByKey);
             byte[] nextKey = RowKeys.getNextPageKey(page);
             if (nextKey != null) scanPage(nextKey, pageRows, this::collectKeyMembers);
-            else scanPage(RowKeys.forTable(RowKeys.COMBINED_TASK), pageRows, this::splitPage);
+            else scanPage(fromKey, pageRows, this::splitPage);
         }
 
         private void splitPage(ReadResult.Rows page) {
@@ -130,7 +236,7 @@ final class CombinedTaskLoader {
                 } else {
                     isFinished = true;
                     endWait();
-                    onCommitted.run();
+                    onLoaded.run();
                 }
             }));
         }
@@ -162,7 +268,9 @@ final class CombinedTaskLoader {
                 shard.tenure.sealBatchIfFull();
             });
             for (int index = 0; index < tasks.size(); index++) {
-                TaskRow.splitStoredRow(shard.storage, page.rows().get(index).key(), tasks.get(index));
+                TaskRow.restoreCombinedRow(shard.storage, page.rows().get(index).key(), tasks.get(index))
+                        .markChanged();
+                shard.tenure.requestCommit(tasks.get(index).getBody().size());
                 shard.tenure.sealBatchIfFull();
             }
             shard.tenure.afterCommit(() -> {

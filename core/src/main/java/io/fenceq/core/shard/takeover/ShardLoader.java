@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Loads a shard at takeover: its resident partitions, after which it opens, and then its leases. It reads no backlog. A shard with a
+ * Loads a shard at takeover: its resident partitions and its combined tasks, after which it opens, and then its other leases. It reads no backlog. A shard with a
  * {@link DataLossMarker} is reconciled with the other shards before it opens.
  */
 public final class ShardLoader {
@@ -147,7 +147,7 @@ public final class ShardLoader {
     /** Ends the load of the partitions, of the splits or of the catalog's record. */
     private void finishLoad() {
         if (--pendingLoadCount > 0) return;
-        combinedTasks.splitTasks(() -> {
+        combinedTasks.loadTasks(hasDataLossMarker || isCatalogRestored, () -> {
             if (hasDataLossMarker) reconcileShard();
             else if (isCatalogRestored) new CatalogReconciler(shard, this::openShard).start();
             else openShard();

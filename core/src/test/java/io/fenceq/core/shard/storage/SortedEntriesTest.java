@@ -27,7 +27,7 @@ class SortedEntriesTest {
                 assertEquals(expected.add(entry), entries.add(entry));
             } else {
                 switch (random.nextInt(3)) {
-                    case 0 -> assertEquals(expected.remove(entry), entries.remove(entry));
+                    case 0 -> assertEquals(expected.remove(entry), entries.remove(entry) != null);
                     case 1 -> assertEquals(expected.pollFirst(), entries.removeFirst());
                     default -> assertEquals(expected.pollLast(), entries.removeLast());
                 }

@@ -25,6 +25,10 @@ final class FinishedTasks {
         Arrays.setAll(locks, index -> new Object());
     }
 
+    int getCapacity() {
+        return capacity;
+    }
+
     void addTask(TaskHistory task) {
         long index = task.description.index();
         int slot = (int) (index % capacity);

@@ -5,11 +5,9 @@ import static io.fenceq.verification.history.ViolationType.DUPLICATED_TASK;
 import static io.fenceq.verification.history.ViolationType.REORDERED_TASK;
 import static io.fenceq.verification.history.ViolationType.SKIPPED_TASK;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,25 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class TaskTable {
     private static final int STRIPE_COUNT = 1024;
 
-    private static final class Stripe {
-        private final Map<Integer, KeyHistory> keysByQuotient = new HashMap<>();
-
-        KeyHistory getOrAddKey(int keyIndex) {
-            return keysByQuotient.computeIfAbsent(computeQuotient(keyIndex), quotient -> new KeyHistory());
-        }
-
-        void removeKey(int keyIndex) {
-            keysByQuotient.remove(computeQuotient(keyIndex));
-        }
-
-        /** The key indexes of a stripe have the same low bits, so they would share few hash buckets. */
-        private static int computeQuotient(int keyIndex) {
-            return Math.floorDiv(keyIndex, STRIPE_COUNT);
-        }
-    }
+    /** The lock of its keys' tasks. It is the map itself, so that locking it also loads the map. */
+    @SuppressWarnings("serial")
+    private static final class Stripe extends Int2ObjectOpenHashMap<KeyHistory> {}
 
     private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
-    private final Map<Long, TaskHistory> unfinishedTasksByIndex = new ConcurrentHashMap<>(1 << 16);
+    private final UnfinishedTasks unfinishedTasks;
     private final PartitionHistory[][] partitionsByQueue;
     private final PartitionCounts[] partitionCountsByQueue;
     private final FinishedTasks finishedTasks;
@@ -56,6 +41,7 @@ final class TaskTable {
             ViolationLog violations,
             DispatchListener listener) {
         this.finishedTasks = finishedTasks;
+        unfinishedTasks = new UnfinishedTasks(finishedTasks.getCapacity());
         this.violations = violations;
         this.listener = listener;
         Arrays.setAll(stripes, index -> new Stripe());
@@ -95,13 +81,13 @@ final class TaskTable {
 
     /** Needs no lock. */
     Collection<TaskHistory> getUnfinishedTasks() {
-        return unfinishedTasksByIndex.values();
+        return unfinishedTasks.listTasks();
     }
 
     /** Needs no lock. */
     @Nullable
     TaskHistory findTask(HandOut handOut) {
-        TaskHistory task = unfinishedTasksByIndex.get(handOut.taskIndex());
+        TaskHistory task = unfinishedTasks.findTask(handOut.taskIndex());
         return task != null ? task : finishedTasks.restoreTask(handOut);
     }
 
@@ -111,11 +97,13 @@ final class TaskTable {
         Stripe stripe = stripes[(int) ((hasKey ? description.keyIndex() : description.index()) % STRIPE_COUNT)];
         TaskHistory task;
         synchronized (stripe) {
-            KeyHistory key = hasKey ? stripe.getOrAddKey(description.keyIndex()) : new KeyHistory();
+            KeyHistory key = hasKey
+                    ? stripe.computeIfAbsent(description.keyIndex(), index -> new KeyHistory())
+                    : new KeyHistory();
             key.unfinishedTaskCount++;
             task = new TaskHistory(description, stripe, key, nowNanos);
         }
-        unfinishedTasksByIndex.put(description.index(), task);
+        unfinishedTasks.addTask(task);
         return task;
     }
 
@@ -241,10 +229,10 @@ final class TaskTable {
             }
         }
         if (--task.key.unfinishedTaskCount == 0) {
-            ((Stripe) task.lock).removeKey(task.description.keyIndex());
+            ((Stripe) task.lock).remove(task.description.keyIndex());
         }
         // In this order, findTask always finds the task in one of the two.
         finishedTasks.addTask(task);
-        unfinishedTasksByIndex.remove(task.description.index());
+        unfinishedTasks.removeTask(task);
     }
 }

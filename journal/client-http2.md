@@ -26,3 +26,25 @@ The SDK makes only one kind of call, `OpenStream`, and already decided itself wh
 - The generator gives each producer an event loop. Six of its ten loops had a producer beside an equal share of the workers.
 
 Netty's `Http2ConnectionHandler` without gRPC was not built: by the profile it would have kept about half of the 23%.
+
+## Results
+
+A tenth of `peak` on 6 cores of a busy host: 2,000 workers on one event loop, which is the load of a loop at full size. One run each, with a profiler, in µs per task.
+
+| Event loops of the generator | User | Kernel | Busiest loop |
+|---|---|---|---|
+| Before | 59.0 | 22.3 | 81% |
+| **After** | 48.5 | 27.2 | 56% |
+| After, with Netty's native epoll transport (not kept) | 47.0 | 26.1 | 52% |
+
+The kernel's part rose because the loops are no longer saturated: they sleep 0.26 times per task instead of 0.04. The runs after the change also have the checker's unfinished tasks in a ring, which was not timed alone.
+
+- **The aim of 55 µs for the whole generator is missed.** System calls and wake-ups are 36% of a loop's time, and no Java method has over 2.1%.
+- **Failed:** generational Shenandoah with huge pages and compact headers instead of ZGC. The loops took 36 instead of 39 µs of user time, in two runs with much steal, and the collector's threads took more than that gain.
+  ZGC's barriers are only 1.6% of the profile.
+
+## Packets
+
+At full size the clients send 1.25 TCP segments per task. By the code, one is the completion with its credit, and the SDK sends no pings and a window update only per 4 MiB. The rest are frames of enqueues and pure
+acknowledgments; they were not counted apart. A connection of `peak` has a completion every 13 to 20 ms, so merging two would delay the key's next task by that much, and the dispatch latency would not show it. That was not done.
+The producers of `reference` send a frame for nearly every task. Polling their inbox each millisecond would halve those, and add 0.5 ms to the mean latency, so its threshold stays.

@@ -37,3 +37,9 @@ Three brokers and three replicas on three CPUs of a busy host, with the C1 compi
 | Build | Load | Before | After |
 |---|---|---|---|
 | 0.5.0 | 75% | 6,273 | 291 |
+| With suspensions, three runs | 60% | 8,988; 8,701; 8,989 | 9,010; 8,568; 9,033 |
+| The same | 75% | 10,664; 11,546; 11,924 | 10,719; 11,447; 12,984 |
+| Tries with `timeout_millis` | 60% | 9,589 | 9,571 |
+| 12 brokers | 60% | 2,802 | 3,566 |
+
+The load follows each run's capacity, which the host's steal varied. A rate above the earlier one means that the backlog was still draining.

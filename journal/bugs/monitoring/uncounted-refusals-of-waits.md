@@ -4,4 +4,4 @@ An independent tester (a model) found this. Waits beyond an owner's limit got `O
 
 **Cause and fix.** `WaitingRequests` did not increment the counter, and now does. **Test.** `TaskResultTest.tooManyWaitsDelayNoTask`.
 
-**Still open.** The tester filled the limit with waits whose callers had disconnected. No message tells an owner of that: `abandonedWaitsRefuseNoOtherCaller` is an expected failure.
+The tester filled the limit with waits whose callers had disconnected, which is [another bug](../overload/abandoned-waits.md).

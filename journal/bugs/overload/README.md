@@ -28,5 +28,6 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [Rare polls got no task under a new shared limit](rare-polls-of-shared-limit.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Waiting feed readers exhausted the heap](feed-readers-exhaust-heap.md)
+- [Abandoned waits got other callers refused](abandoned-waits.md)
 - [Waiting polls could get completions refused](polls-refuse-completions.md)
 - [A machine's return delayed tasks for longer than its failure](return-worse-than-failure.md)

@@ -12,7 +12,6 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.ListEventsResponse;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -61,7 +60,7 @@ class FeedLimitTest {
 
         Response response = broker.await(broker.submit("list_events {group: 'payments'}"));
 
-        KnownIssue.expectFailure("OVERLOADED", () -> assertTrue(response.hasListEvents(), response.toString()));
+        assertTrue(response.hasListEvents(), response.toString());
     }
 
     @Test

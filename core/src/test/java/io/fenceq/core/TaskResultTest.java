@@ -16,7 +16,6 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -104,7 +103,7 @@ class TaskResultTest {
         List<Response> responses = broker.submit(query);
         broker.advanceMillis(100);
 
-        KnownIssue.expectFailure("waiting requests", () -> assertEquals(List.of(), responses));
+        assertEquals(List.of(), responses);
     }
 
     @Test

@@ -27,6 +27,9 @@ public final class ShardCall {
 
         /** The range has length-delimited ShardResponses. */
         void sendEncodedResponses(byte[] bytes, int offset, int length);
+
+        /** Runs {@code action} if the caller of the waiting {@code call} disconnects. Null removes it. */
+        default void setAbandonAction(ShardCall call, @Nullable Runnable action) {}
     }
 
     /** Holds capacity for calls until they are answered. */
@@ -78,7 +81,7 @@ public final class ShardCall {
     long tenureEpoch;
     long historyId;
 
-    final Responder responder;
+    public final Responder responder;
     private boolean isAnswered;
 
     ShardCall(Responder responder) {

@@ -75,7 +75,7 @@ public final class Gateway implements Role {
     private final QueueRequests queueRequests;
     private final GroupRequests groupRequests;
     private final EventListings eventListings;
-    private final WaitingCalls waitingCalls = new WaitingCalls();
+    private final WaitingCalls waitingCalls;
     final TaskRequests taskRequests;
     private final PayloadRequests payloadRequests;
     private final TaskListings taskListings;
@@ -111,6 +111,7 @@ public final class Gateway implements Role {
         admission = new PendingRequestLimit(
                 context, "the gateway", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
         refusalPacer = new UnaryRefusalPacer(context);
+        waitingCalls = new WaitingCalls(context);
         validator = new RequestValidator(context);
         var membership = new KnownMembership(context, identity.brokerIncarnation, snapshot);
         router = new Router(context, membership, identity.index, peers, outbox);

@@ -3,6 +3,7 @@ package io.fenceq.core.owner;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.admission.AdmissionControl;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.GroupSplits;
@@ -24,7 +25,10 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.wire.FieldWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The owner's end of one gateway's link. */
 final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.Responder {
@@ -36,6 +40,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
     private final FrameWriter<OwnerFrame, OwnerFrame.Builder> writer;
     private final Long2ObjectMap<Subscriber> subscribersByPoolId = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<PendingPull> pullsById = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<Long, Runnable> abandonActionsByWaitId = new LinkedHashMap<>();
     private List<Long> unreachablePeers = List.of();
     private long gatewayId;
     private long incarnation;
@@ -161,7 +166,11 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
             unreachablePeers = frame.getUnreachablePeers().getIncarnationsList();
             owner.updateUnreachablePeers();
         }
-        for (long enqueueId : frame.getAbandonedEnqueueIdsList()) owner.admissionControl.abandonEnqueue(enqueueId);
+        for (long id : frame.getAbandonedEnqueueIdsList()) {
+            Runnable abandonWait = abandonActionsByWaitId.get(id);
+            if (abandonWait != null) abandonWait.run();
+            else owner.admissionControl.abandonEnqueue(id);
+        }
         if (frame.getPing()) append();
     }
 
@@ -176,12 +185,20 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
     }
 
     @Override
+    public void setAbandonAction(ShardCall call, @Nullable Runnable action) {
+        long id = AdmissionControl.getEnqueueId(call.id, call.callId);
+        if (action == null) abandonActionsByWaitId.remove(id);
+        else abandonActionsByWaitId.put(id, action);
+    }
+
+    @Override
     public void onClosed() {
         close();
     }
 
     void close() {
         writer.close();
+        List.copyOf(abandonActionsByWaitId.values()).forEach(Runnable::run);
         List.copyOf(pullsById.values()).forEach(PendingPull::withdraw);
         subscribersByPoolId.values().forEach(this::unsubscribe);
         subscribersByPoolId.clear();

@@ -54,7 +54,7 @@ public abstract class EncodedCall extends Router.SentRequest {
     }
 
     @Override
-    final boolean isAbandonedEnqueue() {
+    final boolean isAbandoned() {
         return route != null && getCaller().isDisconnected();
     }
 

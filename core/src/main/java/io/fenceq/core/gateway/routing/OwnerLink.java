@@ -206,8 +206,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         long expiryNanos = router.context.getNanos() - getAnswerExtensionNanos();
         // One pass finds both kinds, because an overloaded link has thousands of requests.
         Map<Boolean, List<Router.Subrequest>> subrequestsByExpiry =
-                findSubrequests(request -> request.getDeadlineNanos() <= expiryNanos || request.isAbandonedEnqueue())
-                        .stream()
+                findSubrequests(request -> request.getDeadlineNanos() <= expiryNanos || request.isAbandoned()).stream()
                         .collect(Collectors.partitioningBy(request -> request.getDeadlineNanos() <= expiryNanos));
         List<Router.Subrequest> expiredSubrequests = requireNonNull(subrequestsByExpiry.get(true));
         for (Router.Subrequest subrequest : expiredSubrequests) subrequestsById.remove(subrequest.request.getId());

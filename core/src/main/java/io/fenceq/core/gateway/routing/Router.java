@@ -60,7 +60,8 @@ public final class Router {
     abstract static class SentRequest {
         abstract long getDeadlineNanos();
 
-        abstract boolean isAbandonedEnqueue();
+        /** Returns whether it is an enqueue or a wait for a result, and its caller has disconnected. */
+        abstract boolean isAbandoned();
 
         /** The caller must replace this object by the result. */
         abstract Subrequest toSubrequest(long requestId);
@@ -91,8 +92,11 @@ public final class Router {
         }
 
         @Override
-        boolean isAbandonedEnqueue() {
-            return call.caller.isDisconnected() && Enqueues.countTasks(request.getRequest()) > 0;
+        boolean isAbandoned() {
+            return call.caller.isDisconnected()
+                    && (Enqueues.countTasks(request.getRequest()) > 0
+                            || (request.getRequest().getGetTask().getWaitMillis() > 0
+                                    && request.getCallIdsCount() > 0));
         }
     }
 
@@ -153,7 +157,7 @@ public final class Router {
     /** Returns false, and sends nothing, if {@code call} would have to wait or may be refused. */
     public boolean trySend(EncodedCall call) {
         OwnerLink link = openLinkOfShard(call.shard);
-        if (link == null || call.isAbandonedEnqueue() || !link.trySendCall(call, nextRequestId)) return false;
+        if (link == null || call.isAbandoned() || !link.trySendCall(call, nextRequestId)) return false;
         nextRequestId++;
         return true;
     }
@@ -296,7 +300,7 @@ public final class Router {
         if (subrequest.call.isAnswered()) return;
         // An owner may decide an earlier copy until the extended deadline, so a call in doubt must not end sooner.
         long deadlineNanos = subrequest.call.isInDoubt ? subrequest.getDeadlineNanos() : subrequest.call.deadlineNanos;
-        if (context.getNanos() >= deadlineNanos || subrequest.isAbandonedEnqueue()) {
+        if (context.getNanos() >= deadlineNanos || subrequest.isAbandoned()) {
             failSubrequest(subrequest);
             return;
         }

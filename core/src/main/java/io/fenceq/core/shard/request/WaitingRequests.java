@@ -20,7 +20,7 @@ final class WaitingRequests {
 
     /**
      * Returns false if the wait of {@code call} is over. Otherwise the call is refused, or starts again as a new operation when
-     * {@code key} is woken or its wait ends.
+     * {@code key} is woken or its wait ends. It is answered earlier if its caller or its gateway disconnects.
      */
     static boolean trySuspend(Shard shard, ShardCall call, Object key) {
         checkState(call.deadlineMillis != Long.MAX_VALUE, "a request that waits has no deadline");
@@ -28,10 +28,20 @@ final class WaitingRequests {
         if (shard.context.getNanos() >= endNanos) return false;
         Waiters waiters = shard.storage.waiters;
         Runnable restart = () -> {
+            call.responder.setAbandonAction(call, null);
             if (shard.isOpen()) RequestOperations.startRequest(shard, call);
             else call.reject(ShardResponse.Rejection.NOT_OWNER);
         };
-        if (!waiters.tryAdd(key, endNanos, restart)) {
+        Waiters.Waiter waiter = waiters.tryAdd(key, endNanos, restart);
+        if (waiter != null) {
+            call.responder.setAbandonAction(call, () -> {
+                call.responder.setAbandonAction(call, null);
+                if (waiter.cancel())
+                    call.answer(ShardResponse.newBuilder()
+                            .setResponse(
+                                    Problems.createResponse(ErrorCode.UNAVAILABLE, "the caller has disconnected")));
+            });
+        } else {
             shard.context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
             call.answer(ShardResponse.newBuilder()
                     .setResponse(Problems.createResponse(

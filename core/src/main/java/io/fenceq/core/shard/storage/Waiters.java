@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The requests of one shard that wait for a change. They hold no row, and nothing that they wait for depends on them. */
 public final class Waiters implements Preloadable {
@@ -39,14 +40,15 @@ public final class Waiters implements Preloadable {
         return Math.max(1, context.options.maxPendingEnqueues() / 2);
     }
 
-    /** Calls {@code onEnd} once: at {@link #wake}, at {@code endNanos} or at {@link #close}. Returns false if there is no room. */
-    public boolean tryAdd(Object key, long endNanos, Runnable onEnd) {
-        if (budget.waiterCount >= getMaxCount()) return false;
+    /** Calls {@code onEnd} once: at {@link #wake}, at {@code endNanos} or at {@link #close}, unless the waiter is cancelled.
+     * Returns null if there is no room. */
+    public @Nullable Waiter tryAdd(Object key, long endNanos, Runnable onEnd) {
+        if (budget.waiterCount >= getMaxCount()) return null;
         budget.waiterCount++;
         var waiter = new Waiter(key, onEnd);
         waitersByKey.computeIfAbsent(key, unused -> new LinkedHashSet<>()).add(waiter);
         waiter.timer.scheduleBy(endNanos);
-        return true;
+        return waiter;
     }
 
     private boolean contains(Object key) {
@@ -67,7 +69,7 @@ public final class Waiters implements Preloadable {
         List.copyOf(waitersByKey.keySet()).forEach(this::wake);
     }
 
-    private final class Waiter {
+    public final class Waiter {
         private final Object key;
         private final Runnable onEnd;
         private final Timers.Timer timer = context.timers.create(this::end);
@@ -78,12 +80,17 @@ public final class Waiters implements Preloadable {
         }
 
         void end() {
+            if (cancel()) onEnd.run();
+        }
+
+        /** Returns false if the wait had ended already. */
+        public boolean cancel() {
             Set<Waiter> waiters = waitersByKey.get(key);
-            if (waiters == null || !waiters.remove(this)) return;
+            if (waiters == null || !waiters.remove(this)) return false;
             if (waiters.isEmpty()) waitersByKey.remove(key);
             timer.cancel();
             budget.waiterCount--;
-            onEnd.run();
+            return true;
         }
     }
 }

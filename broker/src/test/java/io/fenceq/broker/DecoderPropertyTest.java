@@ -132,6 +132,9 @@ class DecoderPropertyTest {
                 offset += length;
                 for (ClientFrame frame; (frame = buffer.pollDecoded(DecoderPropertyTest::decodeFrame)) != null; )
                     frames.add(frame);
+                buffer.retainBytes();
+                // Another call's input overwrites the array of the thread.
+                new GrpcMessageBuffer(budget).appendBytes(Unpooled.wrappedBuffer(new byte[200]));
             }
             return frames;
         } finally {

@@ -127,7 +127,7 @@ public final class Http2Exchange extends Exchange {
         if (!tryConsumeWindows(byteCount)) {
             ByteBuf data = context.alloc().directBuffer(byteCount);
             encoder.accept(data);
-            return handler.encoder().writeData(context, stream.id(), data, 0, false, context.newPromise());
+            return handler.queueData(context, stream.id(), data, /* isLast= */ false);
         }
         return handler.batcher.writeFrame(Http2CodecUtil.FRAME_HEADER_LENGTH + byteCount, sharesConnection(), data -> {
             Http2CodecUtil.writeFrameHeader(data, byteCount, Http2FrameTypes.DATA, NO_FLAGS, stream.id());
@@ -159,8 +159,7 @@ public final class Http2Exchange extends Exchange {
         ChannelFuture written =
                 writeHeadersFrame(HttpConversionUtil.toHttp2Headers(response, /* validateHeaders= */ false), !hasBody);
         if (hasBody) {
-            written = handler.encoder()
-                    .writeData(context, stream.id(), response.content(), 0, true, context.newPromise());
+            written = handler.queueData(context, stream.id(), response.content(), /* isLast= */ true);
         }
         endAfterWrite(written);
         return written;

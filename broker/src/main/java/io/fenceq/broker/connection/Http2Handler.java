@@ -7,7 +7,9 @@ import io.fenceq.broker.http.Exchange;
 import io.fenceq.transport.EventLoops;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerUpgradeHandler;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
@@ -35,6 +37,9 @@ final class Http2Handler extends Http2ConnectionHandler {
     /** The flow-control window for the input of each stream, and of the connection. */
     private static final int WINDOW_BYTES = 1 << 20;
 
+    /** After a pause this long, Linux has sent its delayed acknowledgment, and no longer delays the next. */
+    private static final long DELAYED_ACK_NANOS = 40_000_000;
+
     private static final AtomicLong LAST_CONNECTION_ID = new AtomicLong();
 
     final long connectionId = LAST_CONNECTION_ID.incrementAndGet();
@@ -44,6 +49,9 @@ final class Http2Handler extends Http2ConnectionHandler {
     private final Consumer<Exchange> service;
     private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
     private boolean isInputSuspended;
+    private int queuedWriteCount;
+    private long lastReadNanos;
+    private boolean wasInBurst;
     private boolean isFlushScheduled;
 
     private Http2Handler(
@@ -83,6 +91,39 @@ final class Http2Handler extends Http2ConnectionHandler {
             receiveHeaders(context, Http2CodecUtil.HTTP_UPGRADE_STREAM_ID, headers, /* isLast= */ true);
         }
         super.userEventTriggered(context, event);
+    }
+
+    /**
+     * Linux acknowledges each read of a connection that has not just sent an answer. While completions arrive in a burst, that
+     * would double the packets, so it is told to acknowledge every second packet, as for any interactive connection.
+     */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        long nowNanos = clientConnection.getNanos();
+        boolean isInBurst = nowNanos - lastReadNanos < DELAYED_ACK_NANOS;
+        if (isInBurst
+                && !wasInBurst
+                && connection().numActiveStreams() > 1
+                && context.channel() instanceof EpollSocketChannel socket
+                && socket.isActive()) socket.config().setTcpQuickAck(false);
+        wasInBurst = isInBurst;
+        lastReadNanos = nowNanos;
+        super.channelRead(context, message);
+    }
+
+    /** HTTP/2 flushes after each read, and the flow controller would look for queued frames each time. */
+    @Override
+    public void flush(ChannelHandlerContext context) {
+        if (queuedWriteCount == 0) context.flush();
+        else super.flush(context);
+    }
+
+    /** Queues {@code data} in the flow controller, which sends it with the flushes that find window for it. */
+    ChannelFuture queueData(ChannelHandlerContext context, int streamId, ByteBuf data, boolean isLast) {
+        queuedWriteCount++;
+        return encoder()
+                .writeData(context, streamId, data, 0, isLast, context.newPromise())
+                .addListener(written -> queuedWriteCount--);
     }
 
     /** Flushes at the end of the event loop's iteration, so that its responses share a system call. */

@@ -238,7 +238,11 @@ final class GrpcCall {
     }
 
     private void notifyProgress() {
-        if (listener != null && !exchange.isEnded()) listener.onProgress();
+        try {
+            if (listener != null && !exchange.isEnded()) listener.onProgress();
+        } finally {
+            input.retainBytes();
+        }
         chargeBuffers();
     }
 

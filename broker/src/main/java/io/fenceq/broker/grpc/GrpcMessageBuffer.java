@@ -9,6 +9,8 @@ import io.fenceq.broker.http.RequestBody;
 import io.fenceq.broker.problem.ApiException;
 import io.fenceq.core.common.MemoryBudget;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,14 @@ public final class GrpcMessageBuffer {
     /** Less than the call's other objects take. All threads update the budget, so doing so costs a cache miss. */
     private static final int MAX_UNCHARGED_BYTES = 1 << 10;
 
-    /** The result may keep the array, because no byte of a message is overwritten. */
+    private static final FastThreadLocal<byte[]> THREAD_ARRAY = new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+            return new byte[Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE];
+        }
+    };
+
+    /** The result may use the array until the next bytes are appended to any buffer of the thread. */
     public interface Decoder<M> {
         M decodeMessage(byte[] bytes, int offset, int length);
     }
@@ -29,6 +38,9 @@ public final class GrpcMessageBuffer {
     private byte[] bytes = EMPTY;
     private int readIndex;
     private int writeIndex;
+
+    /** Whether {@link #bytes} is {@link #THREAD_ARRAY}, which is not charged. */
+    private boolean isBorrowed;
 
     public GrpcMessageBuffer(MemoryBudget budget) {
         this.budget = budget;
@@ -39,18 +51,29 @@ public final class GrpcMessageBuffer {
     }
 
     int getCapacity() {
-        return bytes.length;
+        return isBorrowed ? 0 : bytes.length;
     }
 
+    /** Call {@link #retainBytes} before any buffer of this thread gets further bytes. */
     public void appendBytes(ByteBuf data) {
         int length = data.readableBytes();
-        if (writeIndex + length > bytes.length) {
+        if (bytes.length == 0 && length <= Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE) {
+            bytes = THREAD_ARRAY.get();
+            isBorrowed = true;
+        } else if (writeIndex + length > bytes.length) {
             int bufferedBytes = getBufferedBytes();
             replaceBytes(Arrays.copyOfRange(bytes, readIndex, readIndex + 2 * bufferedBytes + length));
             writeIndex = bufferedBytes;
         }
         data.getBytes(data.readerIndex(), bytes, writeIndex, length);
         writeIndex += length;
+    }
+
+    /** Nearly all messages are decoded as they arrive, so only the remaining bytes need an array of their own. */
+    public void retainBytes() {
+        if (!isBorrowed) return;
+        replaceBytes(Arrays.copyOfRange(bytes, readIndex, writeIndex));
+        writeIndex = bytes.length;
     }
 
     /** Removes the next message, or returns null if it is incomplete. Throws {@link ApiException} if it is refused. */
@@ -95,9 +118,11 @@ public final class GrpcMessageBuffer {
     }
 
     private void replaceBytes(byte[] newBytes) {
-        int chargedDelta = Math.max(newBytes.length, MAX_UNCHARGED_BYTES) - Math.max(bytes.length, MAX_UNCHARGED_BYTES);
+        int chargedDelta =
+                Math.max(newBytes.length, MAX_UNCHARGED_BYTES) - Math.max(getCapacity(), MAX_UNCHARGED_BYTES);
         if (chargedDelta != 0) budget.addBytes(chargedDelta);
         bytes = newBytes;
+        isBorrowed = false;
         readIndex = 0;
     }
 }

@@ -110,9 +110,10 @@ final class GrpcStream implements GrpcCall.Listener {
 
     /** Answers the requests that have unknown fields, and returns {@code frame} without them. */
     private SplitFrame refuseUnknownFields(SplitFrame splitFrame) {
-        if (Iterables.all(
-                splitFrame.remainder.getRequestsList(), request -> UnknownFields.findInRequest(request) == null))
-            return splitFrame;
+        if (splitFrame.remainder.getRequestsCount() == 0
+                || Iterables.all(
+                        splitFrame.remainder.getRequestsList(),
+                        request -> UnknownFields.findInRequest(request) == null)) return splitFrame;
         ClientFrame frame = splitFrame.toMessage();
         ClientFrame.Builder accepted = frame.toBuilder().clearRequests();
         ServerFrame.Builder refusals = ServerFrame.newBuilder();

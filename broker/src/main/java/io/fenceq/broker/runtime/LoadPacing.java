@@ -15,8 +15,8 @@ final class LoadPacing {
     /** Up to this rate, the interval is 0. */
     private static final double UNPACED_REQUESTS_PER_SECOND = 24_000;
 
-    /** From this rate on, the interval is at least half of its maximum, and an iteration has 80 requests. */
-    private static final double HALF_PACED_REQUESTS_PER_SECOND = 40_000;
+    /** From this rate on, the interval is at least half of its maximum, and an iteration has 64 requests. */
+    private static final double HALF_PACED_REQUESTS_PER_SECOND = 32_000;
 
     /** From this rate on, the interval rises further. */
     private static final double HIGH_REQUESTS_PER_SECOND = 120_000;

@@ -19,7 +19,7 @@ class LoadPacingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"24000, 0", "32000, 1", "40000, 2", "75000, 2", "165000, 3"})
+    @CsvSource({"24000, 0", "28000, 1", "32000, 2", "75000, 2", "165000, 3"})
     void reachesHalfOfItsMaximumSoonAfterTheUnpacedRate(long requestsPerSecond, long expectedMillis) {
         var pacing = new LoadPacing(() -> 0, () -> 0);
 

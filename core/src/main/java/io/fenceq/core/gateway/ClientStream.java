@@ -56,6 +56,9 @@ final class ClientStream implements SessionStream, ClientListener {
     // Counted in checks of 100 ms rather than in time, so that a pause of this broker is not taken for the worker's.
     private static final int SILENT_CHECKS_BEFORE_CLOSE = 300;
 
+    /** The first check can precede the flush that makes the stream unwritable. */
+    private static final int CHECKS_AFTER_OUTPUT = 2;
+
     /** go_away waits this long for the hand-outs that are on their way. A later one becomes a lease notice. */
     private static final int CHECKS_BEFORE_GO_AWAY = 2;
 
@@ -84,6 +87,7 @@ final class ClientStream implements SessionStream, ClientListener {
     private int pendingRequestCount;
     private long lastFrameNanos;
     private int silentCheckCount;
+    private int remainingOutputChecks;
     private int goAwayCheckCount;
     private boolean isGoingAway;
     private boolean isGoAwaySent;
@@ -137,7 +141,7 @@ final class ClientStream implements SessionStream, ClientListener {
         ClientFrame frame = splitFrame.remainder;
         silentCheckCount = 0;
         Problem problem = frame.hasSubscription() ? subscribe(frame) : null;
-        if (session == null && frame.getCredits() != 0 && problem == null) {
+        if (session == null && splitFrame.credits != 0 && problem == null) {
             problem = Problems.create(ErrorCode.INVALID_ARGUMENT, "credits require a subscription");
         }
         if (problem != null) {
@@ -148,14 +152,14 @@ final class ClientStream implements SessionStream, ClientListener {
         if (frame.getRequestsRouteHints() && producerHints == null) {
             producerHints = new ProducerHints(this, principal, gateway);
         }
-        if (session == null && frame.getWorkerTimeMillis() != 0) inputThrottle.recordClientClock();
+        if (session == null && splitFrame.workerTimeMillis != 0) inputThrottle.recordClientClock();
         callerStatus.transitMillis =
-                delay.recordFrame(frame.getWorkerTimeMillis(), gateway.context.getNanos() / MILLISECOND);
+                delay.recordFrame(splitFrame.workerTimeMillis, gateway.context.getNanos() / MILLISECOND);
         splitFrame.forEachRequest(this::submitEncoded, this::submit);
         if (session != null) {
-            session.recordFrame(frame.getWorkerTimeMillis());
+            session.recordFrame(splitFrame.workerTimeMillis);
             if (frame.hasMaxCredits()) session.limitCredits(Integer.toUnsignedLong(frame.getMaxCredits()));
-            session.grantCredits(Integer.toUnsignedLong(frame.getCredits()));
+            session.grantCredits(Integer.toUnsignedLong(splitFrame.credits));
             if (frame.getUnsubscribe()) session.unsubscribe();
             for (int index = Math.max(0, frame.getEndedSessionIdsCount() - StreamSession.MAX_ENDED_SESSIONS);
                     index < frame.getEndedSessionIdsCount();
@@ -218,12 +222,12 @@ final class ClientStream implements SessionStream, ClientListener {
         if (refusalPacer != null) refusalPacer.runCheck(gateway.context.getNanos());
         if (session == null) inputThrottle.runCheck();
         if (hasDueHeartbeat && gateway.context.getNanos() - lastFrameNanos > SHARED_HEARTBEAT_DELAY_NANOS)
-            startFrame(/* isUrgent= */ false);
+            openFrame(/* isUrgent= */ false);
         reportSlownessIfChanged();
         reportHistoryIfChanged();
         if (session == null) return;
-        session.offerCredits();
-        session.acknowledgeStopIfDue();
+        session.runCheck(/* hasRecentOutput= */ remainingOutputChecks > 0);
+        if (remainingOutputChecks > 0) remainingOutputChecks--;
         if (isGoingAway) goAwayCheckCount++;
         sendGoAwayIfDue();
         if (workerHints != null && !isGoingAway) workerHints.sendHintIfChanged();
@@ -301,6 +305,12 @@ final class ClientStream implements SessionStream, ClientListener {
     }
 
     private void startFrame(boolean isUrgent) {
+        remainingOutputChecks = CHECKS_AFTER_OUTPUT;
+        openFrame(isUrgent);
+    }
+
+    /** Without further messages, the frame is a heartbeat. */
+    private void openFrame(boolean isUrgent) {
         lastFrameNanos = gateway.context.getNanos();
         writer.startFrame(isUrgent);
         for (int index = 0; index < deferredResponseCount; index++)

@@ -48,11 +48,10 @@ final class QueueShares {
 
     boolean hasCapacity(Request request) {
         return Enqueues.countTasks(request) == 0
-                || hasCapacity(Enqueues.getFirstTask(request).getQueue());
+                || hasCapacity(getBucket(Enqueues.getFirstTask(request).getQueue()));
     }
 
-    boolean hasCapacity(String queue) {
-        int bucket = getBucket(queue);
+    boolean hasCapacity(int bucket) {
         return tasks.hasCapacity(bucket) && bytes.hasCapacity(bucket);
     }
 
@@ -74,8 +73,7 @@ final class QueueShares {
     }
 
     /** Negative deltas remove enqueues. */
-    void update(String queue, long taskDelta, long byteDelta) {
-        int bucket = getBucket(queue);
+    void update(int bucket, long taskDelta, long byteDelta) {
         tasks.add(bucket, taskDelta);
         bytes.add(bucket, byteDelta);
     }
@@ -83,10 +81,13 @@ final class QueueShares {
     private void update(Request request, long sign) {
         int taskCount = Enqueues.countTasks(request);
         if (taskCount > 0)
-            update(Enqueues.getFirstTask(request).getQueue(), sign * taskCount, sign * request.getSerializedSize());
+            update(
+                    getBucket(Enqueues.getFirstTask(request).getQueue()),
+                    sign * taskCount,
+                    sign * request.getSerializedSize());
     }
 
-    private static int getBucket(String queue) {
+    static int getBucket(String queue) {
         return Math.floorMod(queue.hashCode(), BUCKET_COUNT);
     }
 }

@@ -24,6 +24,7 @@ final class StreamCall extends EncodedCall {
     private final ClientStream stream;
     private final long clientRequestId;
     private final int heapBytes;
+    private final int shareBucket;
     private final boolean hasTimeout;
 
     private StreamCall(ClientStream stream, EncodedRequest request, @Nullable QueueRoute route, int shard) {
@@ -39,6 +40,7 @@ final class StreamCall extends EncodedCall {
         clientRequestId = request.getId();
         heapBytes = request.estimateHeapBytes();
         hasTimeout = request.hasTimeout();
+        shareBucket = request.getQueue() == null ? 0 : QueueShares.getBucket(request.getQueue());
     }
 
     /** Returns false, and changes nothing, unless {@code request} is small, permitted, admitted and can be sent now. */
@@ -59,7 +61,7 @@ final class StreamCall extends EncodedCall {
     private static @Nullable StreamCall createEnqueue(ClientStream stream, EncodedRequest request, String queue) {
         if (!Permissions.mayProduce(stream.principal, queue)) return null;
         QueueRoute route = stream.gateway.directory.findCachedRoute(queue);
-        if (route == null || !stream.gateway.queueShares.hasCapacity(route.name())) return null;
+        if (route == null || !stream.gateway.queueShares.hasCapacity(QueueShares.getBucket(queue))) return null;
         return new StreamCall(stream, request, route, route.getShard(request.getPartition(route.partitionCount())));
     }
 
@@ -127,6 +129,6 @@ final class StreamCall extends EncodedCall {
 
     private void updateAdmission(int sign) {
         stream.gateway.admission.update(route == null ? 0 : 1, route == null, heapBytes, sign);
-        if (route != null) stream.gateway.queueShares.update(route.name(), sign, (long) sign * request.length);
+        if (route != null) stream.gateway.queueShares.update(shareBucket, sign, (long) sign * request.length);
     }
 }

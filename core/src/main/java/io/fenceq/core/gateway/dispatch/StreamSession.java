@@ -90,8 +90,14 @@ public final class StreamSession extends Session {
         offerCredits();
     }
 
+    /** Call it every 100 ms. Without recent output, a stream that was writable still is. */
+    public void runCheck(boolean hasRecentOutput) {
+        if (hasRecentOutput || withheldCredits > 0) offerCredits();
+        acknowledgeStopIfDue();
+    }
+
     /** Moves credits between this session and the pool, as the window allows. */
-    public void offerCredits() {
+    private void offerCredits() {
         if (isStopped) return;
         returnExcessCredits();
         boolean isReceiving = stream.isWritable() && !liveness.isSilent();
@@ -187,7 +193,7 @@ public final class StreamSession extends Session {
         return !pulls.isEmpty();
     }
 
-    public void acknowledgeStopIfDue() {
+    private void acknowledgeStopIfDue() {
         if (!isStopAcknowledgmentDue || !pulls.isEmpty()) return;
         if (mayHaveLostHandOut && !checkNoticesComplete()) {
             returnWithheldCredits();

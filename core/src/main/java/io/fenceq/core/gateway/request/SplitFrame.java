@@ -1,5 +1,8 @@
 package io.fenceq.core.gateway.request;
 
+import static com.google.protobuf.CodedOutputStream.computeInt64Size;
+import static com.google.protobuf.CodedOutputStream.computeUInt32Size;
+
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.wire.FieldReader;
@@ -24,13 +27,22 @@ public final class SplitFrame {
         }
     }
 
-    /** The frame without its encoded requests. */
+    /** The frame without its encoded requests. It may also lack the two following fields, which most frames have. */
     public final ClientFrame remainder;
+
+    public final int credits;
+    public final long workerTimeMillis;
 
     private final List<Entry> entries;
 
     private SplitFrame(ClientFrame remainder, List<Entry> entries) {
+        this(remainder, remainder.getCredits(), remainder.getWorkerTimeMillis(), entries);
+    }
+
+    private SplitFrame(ClientFrame remainder, int credits, long workerTimeMillis, List<Entry> entries) {
         this.remainder = remainder;
+        this.credits = credits;
+        this.workerTimeMillis = workerTimeMillis;
         this.entries = entries;
     }
 
@@ -46,10 +58,28 @@ public final class SplitFrame {
 
     /** Only {@code parser} refuses a malformed frame. */
     public static SplitFrame split(byte[] bytes, int offset, int length, FrameParser parser) {
-        List<Entry> entries = findEntries(bytes, offset, length);
+        List<Entry> entries = new ArrayList<>(1);
+        int credits = 0;
+        long workerTimeMillis = 0;
+        int entryBytes = 0;
+        var input = new FieldReader(bytes, offset, length);
+        try {
+            for (int index = 0; input.hasRemaining() && index < MAX_ENCODED_REQUESTS; ) {
+                switch (input.readFieldNumber()) {
+                    case ClientFrame.CREDITS_FIELD_NUMBER -> credits = (int) input.readVarint();
+                    case ClientFrame.WORKER_TIME_MILLIS_FIELD_NUMBER -> workerTimeMillis = input.readVarint();
+                    case ClientFrame.REQUESTS_FIELD_NUMBER -> entryBytes += readRequest(input, index++, entries);
+                    default -> input.skipValue();
+                }
+            }
+        } catch (IllegalArgumentException malformed) {
+            return new SplitFrame(parser.parseFrame(bytes, offset, length), List.of());
+        }
+        int remainderBytes = length - entryBytes;
+        // Any other field, or a longer encoding of these two, makes the sizes differ.
+        if (remainderBytes == computeScalarBytes(credits, workerTimeMillis))
+            return new SplitFrame(ClientFrame.getDefaultInstance(), credits, workerTimeMillis, entries);
         if (entries.isEmpty()) return new SplitFrame(parser.parseFrame(bytes, offset, length), entries);
-        int remainderBytes = length;
-        for (Entry entry : entries) remainderBytes -= entry.getEndOffset() - entry.fieldOffset;
         var remainder = ByteBuffer.allocate(remainderBytes);
         int position = offset;
         for (Entry entry : entries) {
@@ -75,28 +105,25 @@ public final class SplitFrame {
     }
 
     public ClientFrame toMessage() {
-        ClientFrame.Builder frame = remainder.toBuilder().clearRequests();
+        ClientFrame.Builder frame =
+                remainder.toBuilder().clearRequests().setCredits(credits).setWorkerTimeMillis(workerTimeMillis);
         forEachRequest(request -> frame.addRequests(request.toMessage()), frame::addRequests);
         return frame.build();
     }
 
-    private static List<Entry> findEntries(byte[] bytes, int offset, int length) {
-        List<Entry> entries = new ArrayList<>();
-        var input = new FieldReader(bytes, offset, length);
-        try {
-            for (int index = 0; input.hasRemaining() && index < MAX_ENCODED_REQUESTS; ) {
-                if (input.readFieldNumber() != ClientFrame.REQUESTS_FIELD_NUMBER) {
-                    input.skipValue();
-                    continue;
-                }
-                int requestLength = input.readLength();
-                var request = EncodedRequest.decode(bytes, input.skipBytes(requestLength), requestLength);
-                if (request != null) entries.add(new Entry(request, input.getFieldOffset(), index));
-                index++;
-            }
-        } catch (IllegalArgumentException malformed) {
-            return List.of();
-        }
-        return entries;
+    /** Returns the size of the request's field if it is added to {@code entries}, and otherwise 0. */
+    private static int readRequest(FieldReader input, int index, List<Entry> entries) {
+        int requestLength = input.readLength();
+        var request = EncodedRequest.decode(input.getArray(), input.skipBytes(requestLength), requestLength);
+        if (request == null) return 0;
+        entries.add(new Entry(request, input.getFieldOffset(), index));
+        return input.getPosition() - input.getFieldOffset();
+    }
+
+    private static int computeScalarBytes(int credits, long workerTimeMillis) {
+        return (credits == 0 ? 0 : computeUInt32Size(ClientFrame.CREDITS_FIELD_NUMBER, credits))
+                + (workerTimeMillis == 0
+                        ? 0
+                        : computeInt64Size(ClientFrame.WORKER_TIME_MILLIS_FIELD_NUMBER, workerTimeMillis));
     }
 }

@@ -11,6 +11,7 @@ These tasks got ordinary rows:
 | It waited with a body over 512 bytes | A tenth of the waiting tasks of `peak` |
 | It waited for a second | Every task behind a backlog of a second |
 | It lay beyond its index's window of 2,048 entries, or behind any stored entry | Every task of a queue, until that queue's backlog had drained completely |
+| It had a fairness rank or a delay | Every waiting task of a queue with fairness keys |
 | Its lease was extended, or was older than a second in a shard with over 1,024 | The leases of the busy queues of `peak-slow` |
 
 The third and fourth sustain themselves: a backlog lowers the capacity that should drain it. A takeover also converted every combined row before the shard served.
@@ -30,4 +31,4 @@ The third and fourth sustain themselves: a backlog lowers the capacity that shou
 - A takeover reads the combined rows and their ordering keys, and writes nothing. From the first page that exceeds a budget on, it converts as before. So does a shard that is reconciled after a loss of data.
 - The loader's reservation follows the rows of the page. It was at least 640 KiB per shard, which let only 100 shards load at a time.
 
-**Cost:** a shard can have 65,536 combined rows instead of 8,192, and reads them all before it serves. Only tasks in the states ready and waiting are covered, and none with a fairness rank or a delay.
+**Cost:** a shard can have 65,536 combined rows instead of 8,192, and reads them all before it serves. A retry, a later step, a task with `runAt` and one with a body over 2,560 bytes still have ordinary rows.

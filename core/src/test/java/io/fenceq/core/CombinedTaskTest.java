@@ -36,8 +36,13 @@ class CombinedTaskTest {
     private static final Set<Byte> TASK_TABLES =
             Set.of(RowKeys.COMBINED_TASK, RowKeys.BODY, LEASED_INDEX, RowKeys.KEY, RowKeys.TASK);
 
-    private static final Set<Byte> WAITING_INDEXES =
-            Set.of(RowKeys.SUCCESSOR, RowKeys.getStateTable(TaskState.READY), RowKeys.getStateTable(TaskState.WAITING));
+    private static final Set<Byte> WAITING_INDEXES = Set.of(
+            RowKeys.SUCCESSOR,
+            RowKeys.TIMER,
+            RowKeys.FAIR_READY,
+            RowKeys.getStateTable(TaskState.READY),
+            RowKeys.getStateTable(TaskState.WAITING),
+            RowKeys.getStateTable(TaskState.DELAYED));
 
     /** Has no row cache, so a row that is neither pinned nor stored is missing at once. */
     private SingleBroker broker = new SingleBroker();
@@ -172,6 +177,42 @@ class CombinedTaskTest {
 
             assertEquals(taskKeys, broker.drainTasks());
             assertEquals(4 * taskKeys.size(), countMutationsSince(writeCount));
+        }
+
+        /** A delayed task writes its row once more, when it becomes ready. */
+        @ParameterizedTest
+        @CsvSource({
+            "delay_millis: 5000, 5, false",
+            "delay_millis: 5000, 5, true",
+            "fairness_key: \"merchant\", 4, false",
+            "fairness_key: \"merchant\", 4, true"
+        })
+        void combinesDelayedAndRankedTasks(String options, int mutationCount, boolean isRestarted) {
+            int writeCount = broker.takeSnapshot().size();
+            List<String> taskKeys = new ArrayList<>();
+            for (int index = 0; index < 20; index++) {
+                taskKeys.add("payout-" + index);
+                broker.call("enqueue_task {queue: 'q' task_key: 'payout-%d' payload: 'payload of payout-%d' %s}"
+                        .formatted(index, index, options));
+            }
+            broker.advanceMillis(4_000);
+            if (isRestarted) broker.restart();
+            if (options.startsWith("delay")) assertEquals(List.of(), broker.leaseTasks());
+            for (int second = 0; broker.getTask("q", "payout-19").getState() != TaskState.READY; second++) {
+                assertTrue(second < 6, "the delay has not ended");
+                broker.advanceMillis(1_000);
+            }
+
+            assertEquals(taskKeys, broker.drainTasks());
+            assertEquals(mutationCount * taskKeys.size(), countMutationsSince(writeCount));
+        }
+
+        @Test
+        void listsADelayedTask() {
+            broker.call("enqueue_task {queue: 'q' task_key: 'payout' payload: 'x' delay_millis: 5000}");
+            assertEquals(Collections.nCopies(2, RowKeys.COMBINED_TASK), listStoredTables());
+
+            assertEquals(List.of("payout"), listTaskKeys(TaskState.DELAYED));
         }
 
         @Test

@@ -121,6 +121,7 @@ final class CombinedRows {
         checkInvariant(
                 record.getState() == TaskState.LEASED
                         || record.getState() == TaskState.READY
+                        || (record.getState() == TaskState.DELAYED && record.getRunAt() == 0)
                         || record.getIsSuccessor(),
                 "a combined row has the record %s",
                 record);
@@ -130,9 +131,8 @@ final class CombinedRows {
         rows.put(task.getTaskRow(), record.toByteString());
         if (!task.getBody().isEmpty() || record.getBodyBytes() == 0)
             rows.put(createKey(RowKeys.BODY, record), task.getBody());
-        rows.put(createKey(RowKeys.getStateTable(record.getState()), record), pointer);
-        if (record.getIsSuccessor())
-            rows.put(ByteString.copyFrom(RowKeys.forSuccessor(record.getKeyRow(), record.getTaskId())), pointer);
+        for (ByteString indexKey : ConsistentRows.listIndexKeys(record, record.getQueueId()))
+            rows.put(indexKey, pointer);
         return rows;
     }
 

@@ -91,14 +91,25 @@ final class ConsistentRows implements Invariant {
 
     /** Returns the number of rows that {@code task} needs. */
     private static int checkDerivedRows(CommittedTask task) {
-        TaskRecord record = task.record;
+        List<ByteString> indexKeys =
+                listIndexKeys(task.record, task.getCurrentQueue().getQueueId());
+        for (ByteString key : indexKeys) {
+            ByteString value = task.shard.derivedRows.get(key);
+            checkInvariant(value != null, "%s has no row in table %s", task, key.byteAt(0));
+            checkRecordCopy(
+                    task,
+                    CommittedState.parse(
+                            TaskPointer.parser(), requireNonNull(value).toByteArray()));
+        }
+        return checkBodyRows(task) + indexKeys.size();
+    }
+
+    /** Returns the keys of the index rows of a task whose current step is in {@code queueId}. */
+    static List<ByteString> listIndexKeys(TaskRecord record, long queueId) {
         boolean isScheduled = record.getState() == TaskState.SCHEDULED;
         long indexId = isScheduled ? record.getBodyId() : record.getTaskId();
         List<ByteString> indexKeys = new ArrayList<>(2);
-        indexKeys.add(createKey(
-                RowKeys.STATE_INDEX + record.getStateValue(),
-                task.getCurrentQueue().getQueueId(),
-                indexId));
+        indexKeys.add(createKey(RowKeys.STATE_INDEX + record.getStateValue(), queueId, indexId));
         if (record.getFairnessRound() != 0)
             indexKeys.add(createRankKey(RowKeys.FAIR_READY, record, record.getFairnessRound()));
         if (record.getInheritedPriority() != 0)
@@ -115,15 +126,7 @@ final class ConsistentRows implements Invariant {
             record.getKeyRow().copyTo(key);
             indexKeys.add(ByteString.copyFrom(key.putLong(record.getTaskId()).array()));
         }
-        for (ByteString key : indexKeys) {
-            ByteString value = task.shard.derivedRows.get(key);
-            checkInvariant(value != null, "%s has no row in table %s", task, key.byteAt(0));
-            checkRecordCopy(
-                    task,
-                    CommittedState.parse(
-                            TaskPointer.parser(), requireNonNull(value).toByteArray()));
-        }
-        return checkBodyRows(task) + indexKeys.size();
+        return indexKeys;
     }
 
     /** Returns the number of body rows that {@code task} needs. */

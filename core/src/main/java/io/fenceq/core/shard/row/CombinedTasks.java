@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -128,17 +129,23 @@ public final class CombinedTasks implements Preloadable {
      * @return the key of the first such row whose task stays combined, or null
      */
     public byte @Nullable [] splitRange(byte[] fromKey, byte[] toKey, int maxCount) {
-        boolean hasStateRows =
-                fromKey[0] >= RowKeys.STATE_INDEX && fromKey[0] <= RowKeys.getStateTable(TaskState.LEASED);
-        if (!hasStateRows && fromKey[0] != RowKeys.SUCCESSOR) return null;
+        byte table = fromKey[0];
+        boolean hasStateRows = table >= RowKeys.STATE_INDEX && table <= RowKeys.getStateTable(TaskState.DELAYED);
+        boolean hasRankRows = table == RowKeys.FAIR_READY || table == RowKeys.INHERITING_READY;
+        Function<TaskRow, byte @Nullable []> toIndexKey;
+        if (hasStateRows) toIndexKey = TaskRow::getStateKey;
+        else if (hasRankRows) toIndexKey = TaskRow::getRankKey;
+        else if (table == RowKeys.SUCCESSOR) toIndexKey = TaskRow::getSuccessorKey;
+        else if (table == RowKeys.TIMER) toIndexKey = TaskRow::getTimerKey;
+        else return null;
         boolean includesLeases = hasStateRows && toKey[0] >= RowKeys.getStateTable(TaskState.LEASED);
-        long queueId = hasStateRows ? findCommonQueueId(fromKey, toKey) : 0;
+        long queueId = hasStateRows || hasRankRows ? findCommonQueueId(fromKey, toKey) : 0;
         NavigableMap<byte[], TaskRow> tasksByKey = new TreeMap<>(Arrays::compareUnsigned);
         for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
             if (queueId == 0 ? slots.getQueueId(slot) == 0 : slots.getQueueId(slot) != queueId) continue;
             if (!includesLeases && slots.getDeadlineNanos(slot) == TaskSlots.NO_DEADLINE) continue;
             TaskRow task = slots.getTask(slot);
-            byte[] key = hasStateRows ? task.getStateKey() : task.getSuccessorKey();
+            byte[] key = toIndexKey.apply(task);
             if (key == null || Arrays.compareUnsigned(key, fromKey) < 0 || Arrays.compareUnsigned(key, toKey) >= 0)
                 continue;
             tasksByKey.put(key, task);
@@ -150,7 +157,7 @@ public final class CombinedTasks implements Preloadable {
         return unsplitKey;
     }
 
-    /** Returns 0 unless both keys of a state index begin with the same table and queue ID. */
+    /** Returns 0 unless both keys begin with the same table and queue ID. */
     private static long findCommonQueueId(byte[] fromKey, byte[] toKey) {
         return Arrays.mismatch(fromKey, toKey) > Long.BYTES
                 ? ByteBuffer.wrap(fromKey).getLong(1)
@@ -265,9 +272,15 @@ public final class CombinedTasks implements Preloadable {
     }
 
     private boolean tryRetainUnleasedTask(TaskRow task) {
-        boolean isInOneIndex =
-                task.getState() == TaskState.READY ? task.record.getRank() == 0 : task.record.isSuccessor;
-        if (!isInOneIndex || !RecordCopies.isCopyable(task.record)) return false;
+        boolean awaitsLease = switch (task.getState()) {
+            case READY -> true;
+            case WAITING -> task.record.isSuccessor;
+            case DELAYED ->
+                task.record.runAt == 0
+                        && task.record.deadlineMillis < storage.tenure.getShardTimeMillis() + MAX_WAIT_MILLIS;
+            default -> false;
+        };
+        if (!awaitsLease || !RecordCopies.isCopyable(task.record)) return false;
         if (task.reservedBytes > 0) return true;
         if (!expectsLease.test(task) || !budget.hasCapacity(estimateBytes(task))) return false;
         reserveMemory(task);

@@ -218,7 +218,7 @@ public final class TaskRow extends DigestRow {
 
     /** Returns WAITING or READY if the store has the task in that state before its first attempt, and otherwise null. */
     public @Nullable TaskState findStoredBacklogState() {
-        if (record.attempt > 0 || storedTimerKey != null) return null;
+        if (record.attempt > 0 || storedTimerKey != null || storedCombinedState == TaskState.DELAYED) return null;
         if (storedStateKey == null) return storedCombinedState;
         return storedSuccessorKey == null ? TaskState.READY : TaskState.WAITING;
     }
@@ -577,7 +577,7 @@ public final class TaskRow extends DigestRow {
         return hasBody() ? RowKeys.forPair(RowKeys.getStateTable(getState()), record.queueId, getIndexId()) : null;
     }
 
-    private byte @Nullable [] getRankKey() {
+    byte @Nullable [] getRankKey() {
         if (record.getRank() == 0) return null;
         byte table = record.inheritedPriority == 0 ? RowKeys.FAIR_READY : RowKeys.INHERITING_READY;
         return RowKeys.forRankedTask(table, record.queueId, record.getRank(), record.taskId);
@@ -587,7 +587,7 @@ public final class TaskRow extends DigestRow {
         return record.isSuccessor ? RowKeys.forSuccessor(requireNonNull(record.keyRow), record.taskId) : null;
     }
 
-    private byte @Nullable [] getTimerKey() {
+    byte @Nullable [] getTimerKey() {
         if (hasWallTimer()) return RowKeys.forPair(RowKeys.WALL_TIMER, getWallDueMillis(), getIndexId());
         return getState() == TaskState.DELAYED
                 ? RowKeys.forPair(RowKeys.TIMER, record.deadlineMillis, record.taskId)

@@ -182,6 +182,7 @@ final class CombinedTaskLoader {
             if (key != null) key.adoptTask(task);
             if (task.getState() == TaskState.LEASED) shard.lifecycle.deadlines.holdLease(task);
             else if (task.getState() == TaskState.READY) partition.readyTasks.returnTask(task);
+            else if (task.getState() == TaskState.DELAYED) shard.lifecycle.deadlines.addDelayedTask(task);
             adoptedCount++;
         }
     }

@@ -25,6 +25,9 @@ public final class OverloadRun {
 
     private static final int RECOVERY_SECONDS = 5;
 
+    /** Two measurements of a healthy cluster's capacity differ by up to a fifth. */
+    private static final double MIN_RECOVERED_SHARE = 0.75;
+
     /** The kinds of overload. */
     public enum Case {
         ALL_QUEUES,
@@ -93,7 +96,7 @@ public final class OverloadRun {
         load.startWorkers(options.slotCount);
     }
 
-    /** Throws {@link IOException} if a step fails or a guarantee is violated. */
+    /** Throws {@link IOException} if a step fails, a guarantee is violated, or the capacity does not return. */
     public static void run(Options options, List<String> addresses, Consumer<String> output)
             throws IOException, InterruptedException {
         try (var load = new QueueLoad(addresses, "loaded", options.queueCount, PAYLOAD_BYTES, SDK_RETRIES);
@@ -154,11 +157,25 @@ public final class OverloadRun {
             });
             QueueLoad.Result result = step.awaitResult();
             double capacityAfter = load.measureCapacity(options.seconds);
+            double capacityBefore = capacity;
             capacity = (capacity + capacityAfter) / 2;
             printLine("Capacity afterwards: %,.0f tasks/s; mean %,.0f", capacityAfter, capacity);
             printLine("  The overload: %s", result.format(capacity));
             overload.checkDeliveries();
+            checkRecovery(capacityBefore, capacityAfter);
         }
+    }
+
+    /** @throws IOException if the capacity, in tasks per second, has not returned after an overload */
+    static void checkRecovery(double capacityBefore, double capacityAfter) throws IOException {
+        if (capacityAfter >= MIN_RECOVERED_SHARE * capacityBefore) return;
+        throw new IOException(String.format(
+                Locale.ROOT,
+                "the capacity was %,.0f tasks/s before the overload, but only %,.0f tasks/s %d s after it; expected at least %.0f%%",
+                capacityBefore,
+                capacityAfter,
+                2 * RECOVERY_SECONDS,
+                100 * MIN_RECOVERED_SHARE));
     }
 
     /** The floods together offer a multiple of the capacity in bytes. */

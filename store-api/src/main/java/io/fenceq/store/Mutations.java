@@ -1,6 +1,5 @@
 package io.fenceq.store;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -89,7 +88,8 @@ public final class Mutations {
 
     /** Encodes mutations. {@link #build} empties it for reuse. */
     public static final class Builder implements Visitor {
-        private ByteBuffer output = ByteBuffer.allocate(256);
+        private byte[] output = new byte[256];
+        private int size;
 
         @Override
         public void put(byte[] key, byte[] value, long expiresAtMillis) {
@@ -100,8 +100,12 @@ public final class Mutations {
         public void put(byte[] key, byte[] value, int length, long expiresAtMillis) {
             boolean isExpiring = expiresAtMillis != NEVER_EXPIRES;
             writeHeader(isExpiring ? EXPIRING_PUT : PUT, key, Integer.BYTES + length + Long.BYTES);
-            output.putInt(length).put(value, 0, length);
-            if (isExpiring) output.putLong(expiresAtMillis);
+            MutationReader.INT.set(output, size, length);
+            System.arraycopy(value, 0, output, size + Integer.BYTES, length);
+            size += Integer.BYTES + length;
+            if (!isExpiring) return;
+            MutationReader.LONG.set(output, size, expiresAtMillis);
+            size += Long.BYTES;
         }
 
         @Override
@@ -110,12 +114,12 @@ public final class Mutations {
         }
 
         public int getByteCount() {
-            return output.position();
+            return size;
         }
 
         public Mutations build() {
-            Mutations mutations = new Mutations(Arrays.copyOf(output.array(), output.position()));
-            output.clear();
+            Mutations mutations = new Mutations(Arrays.copyOf(output, size));
+            size = 0;
             return mutations;
         }
 
@@ -123,12 +127,13 @@ public final class Mutations {
             if (key.length == 0 || key.length > MAX_KEY_BYTES) {
                 throw new IllegalArgumentException("key length must be 1 to " + MAX_KEY_BYTES + ": " + key.length);
             }
-            int requiredBytes = output.position() + 2 + key.length + bodyBytes;
-            if (requiredBytes > output.capacity()) {
-                output = ByteBuffer.allocate(Math.max(requiredBytes, 2 * output.capacity()))
-                        .put(output.flip());
-            }
-            output.put(kind).put((byte) key.length).put(key);
+            int requiredBytes = size + 2 + key.length + bodyBytes;
+            if (requiredBytes > output.length)
+                output = Arrays.copyOf(output, Math.max(requiredBytes, 2 * output.length));
+            output[size] = kind;
+            output[size + 1] = (byte) key.length;
+            System.arraycopy(key, 0, output, size + 2, key.length);
+            size += 2 + key.length;
         }
     }
 }

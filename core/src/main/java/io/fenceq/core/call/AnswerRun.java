@@ -18,7 +18,8 @@ public final class AnswerRun extends CommitOutput {
     private final long historyId;
     private final ShardCall.@Nullable Listener shardListener;
     private final CallTotals totals = new CallTotals();
-    private final LongArrayList callIds = new LongArrayList(1);
+    private final long firstCallId;
+    private @Nullable LongArrayList furtherCallIds;
     /** That of every enqueue in this run. */
     private ShardCall.@Nullable Listener admissionListener;
 
@@ -27,12 +28,15 @@ public final class AnswerRun extends CommitOutput {
         tenureEpoch = call.tenureEpoch;
         historyId = call.historyId;
         shardListener = call.shardListener;
+        firstCallId = call.id;
         addCall(call);
     }
 
     /** Answers {@code call} with what has been written since {@link Tenure#beginOutput}, once that is committed. */
     public static void answerAfterCommit(Tenure tenure, ShardCall call) {
         if (tenure.findLastCallback() instanceof AnswerRun run && run.accepts(call)) {
+            if (run.furtherCallIds == null) run.furtherCallIds = new LongArrayList();
+            run.furtherCallIds.add(call.id);
             run.addCall(call);
             tenure.extendOutput(run);
         } else {
@@ -52,7 +56,6 @@ public final class AnswerRun extends CommitOutput {
         call.markAnswered();
         if (call.isEnqueue()) admissionListener = call.admissionListener;
         call.addToTotals(totals);
-        callIds.add(call.id);
     }
 
     @Override
@@ -71,14 +74,17 @@ public final class AnswerRun extends CommitOutput {
     @Override
     public void onAbandoned(boolean wasSent) {
         notifyListeners(false);
-        for (int index = 0; index < callIds.size(); index++) {
-            responder.sendResponse(ShardResponse.newBuilder()
-                    .setRejection(wasSent ? Rejection.IN_DOUBT : Rejection.NOT_OWNER)
-                    .setId(callIds.getLong(index))
-                    .setTenureEpoch(tenureEpoch)
-                    .setHistoryId(historyId)
-                    .build());
-        }
+        rejectCall(firstCallId, wasSent);
+        if (furtherCallIds != null) furtherCallIds.forEach(callId -> rejectCall(callId, wasSent));
+    }
+
+    private void rejectCall(long callId, boolean wasSent) {
+        responder.sendResponse(ShardResponse.newBuilder()
+                .setRejection(wasSent ? Rejection.IN_DOUBT : Rejection.NOT_OWNER)
+                .setId(callId)
+                .setTenureEpoch(tenureEpoch)
+                .setHistoryId(historyId)
+                .build());
     }
 
     private void notifyListeners(boolean isSuccessful) {

@@ -19,6 +19,9 @@ final class BloomFilter {
     private static final int CHUNK_WORDS = (1 << 20) - 4;
 
     private final long[][] chunks;
+    /** Most filters have only this chunk, and the reference saves each operation a cache miss. */
+    private long[] firstChunk = new long[0];
+
     private final int wordCount;
     private int allocatedChunkCount;
     private long hashCount;
@@ -55,6 +58,7 @@ final class BloomFilter {
     /** Returns whether that was the last chunk. */
     boolean allocateChunk() {
         chunks[allocatedChunkCount] = new long[Math.min(CHUNK_WORDS, wordCount - allocatedChunkCount * CHUNK_WORDS)];
+        firstChunk = chunks[0];
         return ++allocatedChunkCount == chunks.length;
     }
 
@@ -71,7 +75,7 @@ final class BloomFilter {
     void addHash(long hash) {
         long mixedHash = HashCommon.murmurHash3(hash);
         int index = computeIndex(mixedHash);
-        long[] chunk = chunks[index / CHUNK_WORDS];
+        long[] chunk = getChunk(index);
         long word = chunk[index % CHUNK_WORDS];
         long newBits = computeMask(mixedHash) & ~word;
         chunk[index % CHUNK_WORDS] = word | newBits;
@@ -85,7 +89,11 @@ final class BloomFilter {
 
     long getWord(long hash) {
         int index = computeIndex(HashCommon.murmurHash3(hash));
-        return chunks[index / CHUNK_WORDS][index % CHUNK_WORDS];
+        return getChunk(index)[index % CHUNK_WORDS];
+    }
+
+    private long[] getChunk(int wordIndex) {
+        return wordIndex < CHUNK_WORDS ? firstChunk : chunks[wordIndex / CHUNK_WORDS];
     }
 
     private int computeIndex(long mixedHash) {

@@ -7,9 +7,9 @@ import io.fenceq.core.common.Timers;
 import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.StreamPosition;
 import io.fenceq.store.Mutations;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +33,10 @@ final class RetiredKeyFilter implements Preloadable {
     private record StreamSize(long expiresAtMillis, long hashCount) {}
 
     private final FilterLoader loader;
+    private final Tenure tenure;
     private final int segmentHashCount;
     private final RetiredKeyLog log;
     private final Timers.Timer shrinkTimer;
-    /** The hashes of the commit that is being encoded. They are added together, so that their cache misses overlap. */
-    private final LongArrayList newHashes = new LongArrayList();
 
     private @Nullable BloomFilter filter;
     private @Nullable BloomFilter nextFilter;
@@ -48,13 +47,16 @@ final class RetiredKeyFilter implements Preloadable {
     private long maxHashCount;
     private long unfilteredProbeCount;
     private long nextLoadNanos;
-    /** Of the commit that is being encoded. */
+    /** Whether the commit that is being encoded has a hash, and its shard time. */
+    private boolean hasNewHashes;
+
     private long encodingMillis;
 
     RetiredKeyFilter(FilterLoader loader) {
         this.loader = loader;
+        tenure = loader.tenure();
         segmentHashCount = loader.context().options.maxPageRows();
-        log = new RetiredKeyLog(loader.tenure().getTenureEpoch(), segmentHashCount);
+        log = new RetiredKeyLog(tenure.getTenureEpoch(), segmentHashCount);
         shrinkTimer = loader.context().timers.create(this::startLoad);
     }
 
@@ -70,9 +72,7 @@ final class RetiredKeyFilter implements Preloadable {
 
     @Override
     public int preloadMemory() {
-        return newHashes.elements().length
-                + log.preloadMemory()
-                + loader.tenure().getShard();
+        return log.preloadMemory();
     }
 
     int preloadMemory(RowDigest digest) {
@@ -80,18 +80,17 @@ final class RetiredKeyFilter implements Preloadable {
     }
 
     void addTask(RowDigest digest, long expiresAtMillis) {
-        if (newHashes.isEmpty()) encodingMillis = loader.tenure().getShardTimeMillis();
+        if (!hasNewHashes) encodingMillis = tenure.getShardTimeMillis();
+        hasNewHashes = true;
         long hash = RetiredKeyLog.computeHash(digest);
         log.addHash(hash, expiresAtMillis, encodingMillis);
-        newHashes.add(hash);
+        if (filter != null) filter.addHash(hash);
+        if (isFillingNextFilter && nextFilter != null) nextFilter.addHash(hash);
     }
 
     void encodeChanges(Mutations.Builder mutations) {
-        if (newHashes.isEmpty()) return;
-        log.encodeChanges(mutations, encodingMillis);
-        addNewHashes(filter);
-        if (isFillingNextFilter) addNewHashes(nextFilter);
-        newHashes.clear();
+        if (hasNewHashes) log.encodeChanges(mutations, encodingMillis);
+        hasNewHashes = false;
     }
 
     /** The log continues, because a closed shard still commits its decided changes. */
@@ -107,17 +106,12 @@ final class RetiredKeyFilter implements Preloadable {
         return log.getNextPosition();
     }
 
-    private void addNewHashes(@Nullable BloomFilter target) {
-        if (target == null) return;
-        for (int index = 0; index < newHashes.size(); index++) target.addHash(newHashes.getLong(index));
-    }
-
     private void startLoad() {
         if (isLoading) return;
         isLoading = true;
         shrinkTimer.cancel();
         // The store has this time after the commit, so it too treats the skipped rows as expired.
-        long startMillis = loader.tenure().getShardTimeMillis();
+        long startMillis = tenure.getShardTimeMillis();
         List<StreamSize> streams = new ArrayList<>();
         loader.runAfterCommit(() -> loader.scanTable(
                 RetiredKeyLog.createStartKey(RowKeys.RETIRED_COUNT, startMillis),
@@ -180,9 +174,8 @@ final class RetiredKeyFilter implements Preloadable {
         for (StreamSize stream : streams) {
             expiredCount += stream.hashCount();
             if (2 * expiredCount < hashCount) continue;
-            if (stream.expiresAtMillis() - loader.tenure().getShardTimeMillis() <= MAX_DELAY_MILLIS)
-                shrinkTimer.scheduleBy(
-                        Math.max(nextLoadNanos, loader.tenure().toBrokerNanos(stream.expiresAtMillis())));
+            if (stream.expiresAtMillis() - tenure.getShardTimeMillis() <= MAX_DELAY_MILLIS)
+                shrinkTimer.scheduleBy(Math.max(nextLoadNanos, tenure.toBrokerNanos(stream.expiresAtMillis())));
             return;
         }
     }

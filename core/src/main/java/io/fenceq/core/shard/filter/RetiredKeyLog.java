@@ -5,14 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.fenceq.core.environment.Preloadable;
+import io.fenceq.core.format.BigEndian;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.StreamPosition;
 import io.fenceq.store.Mutations;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a hash of each completed or cancelled task's key, because the rows of tasks cannot be scanned.
@@ -35,8 +35,10 @@ public final class RetiredKeyLog implements Preloadable {
     private final long tenureEpoch;
     private final int segmentHashCount;
     private final int maxShortRowCount;
-    private final List<Stream> openStreams = new ArrayList<>();
     private int streamCount;
+
+    /** The newest open stream, which refers to the others. Most shards have one. */
+    private @Nullable Stream newestStream;
 
     /** Every writer of a shard has another {@code tenureEpoch}. */
     public RetiredKeyLog(long tenureEpoch, int segmentHashCount) {
@@ -90,39 +92,41 @@ public final class RetiredKeyLog implements Preloadable {
 
     @Override
     public int preloadMemory() {
-        return openStreams.isEmpty() ? 0 : openStreams.get(0).preloadMemory();
+        return newestStream == null ? 0 : newestStream.preloadMemory();
     }
 
     /** The times are shard times. The caller calls {@link #encodeChanges} for the same commit. */
     public void addHash(long hash, long expiresAtMillis, long nowMillis) {
         long retentionMillis = Math.max(0, expiresAtMillis - nowMillis);
-        for (int index = 0; index < openStreams.size(); index++) {
-            Stream stream = openStreams.get(index);
+        for (Stream stream = newestStream; stream != null; stream = stream.older) {
             long excessMillis = stream.expiresAtMillis - expiresAtMillis;
             if (excessMillis >= 0 && excessMillis <= Math.max(MIN_STREAM_MILLIS, retentionMillis)) {
-                stream.hashes.add(hash);
+                stream.addHash(hash);
                 return;
             }
         }
         long openMillis = Math.max(MIN_STREAM_MILLIS, retentionMillis / STREAMS_PER_RETENTION);
         var stream = new Stream(LongMath.saturatedAdd(expiresAtMillis, openMillis), nowMillis + openMillis);
-        stream.hashes.add(hash);
-        openStreams.add(stream);
+        stream.addHash(hash);
+        stream.older = newestStream;
+        newestStream = stream;
     }
 
     public void encodeChanges(Mutations.Builder mutations, long nowMillis) {
-        for (int index = openStreams.size() - 1; index >= 0; index--) {
-            Stream stream = openStreams.get(index);
-            if (stream.hashes.size() > stream.writtenHashCount) stream.encodeChanges(mutations);
-            if (nowMillis >= stream.closeMillis) openStreams.remove(index);
+        Stream newer = null;
+        for (Stream stream = newestStream; stream != null; stream = stream.older) {
+            if (stream.hashCount > stream.writtenHashCount) stream.encodeChanges(mutations);
+            if (nowMillis < stream.closeMillis) newer = stream;
+            else if (newer == null) newestStream = stream.older;
+            else newer.older = stream.older;
         }
     }
 
     /** No row that has been written changes afterwards, so a scan cannot miss a hash that moves to an earlier row. */
     void closeStreams() {
-        for (Stream stream : openStreams)
-            checkState(stream.hashes.size() == stream.writtenHashCount, "stream=%s is being written", stream.number);
-        openStreams.clear();
+        for (Stream stream = newestStream; stream != null; stream = stream.older)
+            checkState(stream.hashCount == stream.writtenHashCount, "stream=%s is being written", stream.number);
+        newestStream = null;
     }
 
     StreamPosition getNextPosition() {
@@ -136,9 +140,13 @@ public final class RetiredKeyLog implements Preloadable {
         final long expiresAtMillis;
         final long closeMillis;
         final int number = streamCount++;
-        /** The hashes that are in no segment yet. The first {@link #writtenHashCount} are in short rows. */
-        final LongArrayList hashes = new LongArrayList();
+        /** The encoded hashes that are in no segment yet. The first {@link #writtenHashCount} are in short rows. */
+        byte[] hashes = new byte[HASH_BYTES];
 
+        @Nullable
+        Stream older;
+
+        int hashCount;
         int writtenHashCount;
         int shortRowCount;
         long segmentCount;
@@ -150,30 +158,33 @@ public final class RetiredKeyLog implements Preloadable {
         }
 
         int preloadMemory() {
-            return shortRowCount + (hashes.isEmpty() ? 0 : (int) hashes.getLong(hashes.size() - 1));
+            return hashes[Math.min(HASH_BYTES * hashCount, hashes.length - 1)];
+        }
+
+        void addHash(long hash) {
+            int offset = HASH_BYTES * hashCount++;
+            if (offset == hashes.length) hashes = Arrays.copyOf(hashes, 2 * offset);
+            BigEndian.putInt(hashes, offset, (int) (hash >>> Byte.SIZE));
+            hashes[offset + Integer.BYTES] = (byte) hash;
         }
 
         void encodeChanges(Mutations.Builder mutations) {
-            if (hashes.size() >= segmentHashCount || shortRowCount == maxShortRowCount) {
+            if (hashCount >= segmentHashCount || shortRowCount == maxShortRowCount) {
                 putHashes(mutations, segmentCount++, 0);
-                hashCountOfSegments += hashes.size();
-                hashes.clear();
+                hashCountOfSegments += hashCount;
+                hashCount = 0;
                 shortRowCount = 0;
                 putCount(mutations);
             } else {
                 if (segmentCount + shortRowCount == 0) putCount(mutations);
                 putHashes(mutations, segmentCount + shortRowCount++, writtenHashCount);
             }
-            writtenHashCount = hashes.size();
+            writtenHashCount = hashCount;
         }
 
         private void putHashes(Mutations.Builder mutations, long rowIndex, int firstHashIndex) {
-            ByteBuffer value = ByteBuffer.allocate(HASH_BYTES * (hashes.size() - firstHashIndex));
-            for (int index = firstHashIndex; index < hashes.size(); index++) {
-                long hash = hashes.getLong(index);
-                value.putInt((int) (hash >>> Byte.SIZE)).put((byte) hash);
-            }
-            mutations.put(createKey(RowKeys.RETIRED_HASHES, rowIndex), value.array(), expiresAtMillis);
+            byte[] value = Arrays.copyOfRange(hashes, HASH_BYTES * firstHashIndex, HASH_BYTES * hashCount);
+            mutations.put(createKey(RowKeys.RETIRED_HASHES, rowIndex), value, expiresAtMillis);
         }
 
         private void putCount(Mutations.Builder mutations) {
@@ -182,13 +193,13 @@ public final class RetiredKeyLog implements Preloadable {
         }
 
         private byte[] createKey(byte table, long rowIndex) {
-            return ByteBuffer.allocate(1 + 3 * Long.BYTES + Integer.BYTES)
-                    .put(table)
-                    .putLong(expiresAtMillis)
-                    .putLong(tenureEpoch)
-                    .putInt(number)
-                    .putLong(rowIndex)
-                    .array();
+            byte[] key = new byte[1 + 3 * Long.BYTES + Integer.BYTES];
+            key[0] = table;
+            BigEndian.putLong(key, 1, expiresAtMillis);
+            BigEndian.putLong(key, 1 + Long.BYTES, tenureEpoch);
+            BigEndian.putInt(key, 1 + 2 * Long.BYTES, number);
+            BigEndian.putLong(key, key.length - Long.BYTES, rowIndex);
+            return key;
         }
     }
 }

@@ -40,6 +40,11 @@ public final class Partitions implements Preloadable {
     private final IdlePartitionCache idleRecords;
     private final Long2ObjectMap<QueuePartition> partitionsByQueueId = new Long2ObjectOpenHashMap<>();
 
+    /** One transition looks its partition up about ten times. */
+    private @Nullable QueuePartition lastPartition;
+
+    private long lastQueueId;
+
     public Partitions(
             ShardStorage storage,
             PartitionResources resources,
@@ -58,7 +63,11 @@ public final class Partitions implements Preloadable {
     }
 
     public @Nullable QueuePartition findPartition(long queueId) {
-        return partitionsByQueueId.get(queueId);
+        if (lastPartition == null || lastQueueId != queueId) {
+            lastPartition = partitionsByQueueId.get(queueId);
+            lastQueueId = queueId;
+        }
+        return lastPartition;
     }
 
     @Override
@@ -93,7 +102,7 @@ public final class Partitions implements Preloadable {
 
     /** Returns the partition of a task that the running operation has required, or whose lease is in memory. */
     private QueuePartition getPartition(long queueId) {
-        QueuePartition partition = partitionsByQueueId.get(queueId);
+        QueuePartition partition = findPartition(queueId);
         checkState(partition != null && partition.isLoaded(), "the partition of queueId=%s is not in memory", queueId);
         return partition;
     }
@@ -103,7 +112,7 @@ public final class Partitions implements Preloadable {
      * its record is cached and {@code source} has its descriptor.
      */
     public QueuePartition acquirePartition(long queueId, LazyQueueSource source) {
-        QueuePartition partition = partitionsByQueueId.get(queueId);
+        QueuePartition partition = findPartition(queueId);
         if (partition == null) {
             partition = addPartition(queueId);
             IdlePartitionCache.IdleRecord record = idleRecords.removeRecord(queueId);
@@ -141,6 +150,7 @@ public final class Partitions implements Preloadable {
 
     void removePartition(QueuePartition partition) {
         partitionsByQueueId.remove(partition.getQueueId());
+        lastPartition = null;
         resources.partitionBudget.forgetPartition(partition);
         if (partition.isStoredAtFirstVersion() && !partition.isResident && !partition.hasDiscardedTaskKeys())
             idleRecords.addRecord(partition);

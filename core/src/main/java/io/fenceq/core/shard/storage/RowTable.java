@@ -32,18 +32,18 @@ final class RowTable {
 
     @Nullable
     DigestRow find(RowDigest digest) {
-        return rows[findSlot(digest, computeHash(digest))];
+        return rows[findSlot(digest, computeHash(digest.low()))];
     }
 
     /** Reads the first slot of a probe, and no row. */
     int preloadSlot(RowDigest digest) {
-        int slot = computeHash(digest) & (hashes.length - 1);
+        int slot = computeHash(digest.low()) & (hashes.length - 1);
         return hashes[slot] + (rows[slot] == null ? 0 : 1);
     }
 
     void add(DigestRow row) {
         if (2 * size >= hashes.length) resize(2 * hashes.length);
-        int hash = computeHash(row.digest);
+        int hash = computeHash(row.digestLow);
         int slot = findSlot(row.digest, hash);
         checkState(hashes[slot] == 0, "digest=%s already has a row", row.digest);
         hashes[slot] = hash;
@@ -54,7 +54,7 @@ final class RowTable {
     /** Moves later rows of the same run into the gap, so that a removal leaves no tombstone. */
     void remove(DigestRow row) {
         int mask = hashes.length - 1;
-        int gap = computeHash(row.digest) & mask;
+        int gap = computeHash(row.digestLow) & mask;
         for (; !row.equals(rows[gap]); gap = (gap + 1) & mask)
             checkState(hashes[gap] != 0, "the row of digest=%s is not in memory", row.digest);
         for (int slot = (gap + 1) & mask; hashes[slot] != 0; slot = (slot + 1) & mask) {
@@ -81,13 +81,12 @@ final class RowTable {
         int mask = hashes.length - 1;
         int slot = hash & mask;
         while (hashes[slot] != 0
-                && (hashes[slot] != hash || !requireNonNull(rows[slot]).digest.equals(digest)))
-            slot = (slot + 1) & mask;
+                && (hashes[slot] != hash || !requireNonNull(rows[slot]).hasDigest(digest))) slot = (slot + 1) & mask;
         return slot;
     }
 
-    private int computeHash(RowDigest digest) {
-        return (int) HashCommon.mix(digest.low() ^ seed) | Integer.MIN_VALUE;
+    private int computeHash(long digestLow) {
+        return (int) HashCommon.mix(digestLow ^ seed) | Integer.MIN_VALUE;
     }
 
     private void resize(int capacity) {

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.environment.Preloader;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Preloader}, and journal/cold-shards.md.
  */
 public final class CallPreloader {
+    /** With this many calls per shard or partition, those are in the cache. */
+    private static final int MIN_CALLS_PER_CACHED_OBJECT = 4;
+
     private CallPreloader() {}
 
     /** Call before each element of a loop over {@code calls}, whose keys have their digests. */
@@ -24,21 +28,49 @@ public final class CallPreloader {
         int count = Math.min(Preloader.CHUNK_SIZE, calls.size() - startIndex);
         @Nullable Shard[] shards = new Shard[count];
         @Nullable TaskRow[] tasks = new TaskRow[count];
-        @Nullable QueuePartition[] partitions = new QueuePartition[count];
         int sum = 0;
+        long shardBits = 0;
         // Each step has its own loop, because a long or dependent one keeps the cache misses from overlapping.
-        for (int index = 0; index < count; index++)
-            shards[index] = findShard.apply(calls.get(startIndex + index).shard);
+        for (int index = 0; index < count; index++) {
+            int shardId = calls.get(startIndex + index).shard;
+            shardBits |= 1L << shardId;
+            shards[index] = findShard.apply(shardId);
+        }
         for (int index = 0; index < count; index++) sum += preloadSlots(shards[index], calls.get(startIndex + index));
-        for (Shard shard : shards) sum += shard == null ? 0 : shard.preloadMemory();
+        boolean areShardsCold = hasManyValues(shardBits, count);
+        if (areShardsCold) for (Shard shard : shards) sum += shard == null ? 0 : shard.preloadMemory();
         for (int index = 0; index < count; index++)
             tasks[index] = findTask(shards[index], calls.get(startIndex + index));
         for (TaskRow task : tasks) sum += task == null ? 0 : task.preloadWithKey();
-        for (int index = 0; index < count; index++)
-            partitions[index] = findPartition(shards[index], calls.get(startIndex + index), tasks[index]);
-        for (QueuePartition partition : partitions) sum += partition == null ? 0 : partition.preloadWithSettings();
-        for (int index = 0; index < count; index++) sum += preloadLease(shards[index], tasks[index]);
+        sum += preloadPartitions(calls.subList(startIndex, startIndex + count), shards, tasks, areShardsCold);
+        if (areShardsCold) for (int index = 0; index < count; index++) sum += preloadLease(shards[index], tasks[index]);
         Preloader.keepReads(sum);
+    }
+
+    /** {@code bits} has the bit of each of {@code callCount} values, modulo 64. */
+    private static boolean hasManyValues(long bits, int callCount) {
+        return MIN_CALLS_PER_CACHED_OBJECT * Long.bitCount(bits) > callCount;
+    }
+
+    private static int preloadPartitions(
+            List<ShardCall> calls, @Nullable Shard[] shards, @Nullable TaskRow[] tasks, boolean areShardsCold) {
+        long[] queueIds = new long[calls.size()];
+        long queueBits = 0;
+        for (int index = 0; index < queueIds.length; index++) {
+            TaskRow task = tasks[index];
+            if (task != null) queueIds[index] = task.record.queueId;
+            else if (calls.get(index).isEnqueue()) queueIds[index] = calls.get(index).getFirstQueueId();
+            queueBits |= 1L << HashCommon.mix(queueIds[index]);
+        }
+        if (!areShardsCold && !hasManyValues(queueBits, queueIds.length)) return 0;
+        @Nullable QueuePartition[] partitions = new QueuePartition[queueIds.length];
+        for (int index = 0; index < queueIds.length; index++) {
+            Shard shard = shards[index];
+            if (shard != null) partitions[index] = shard.partitions.findPartition(queueIds[index]);
+        }
+        int sum = 0;
+        for (QueuePartition partition : partitions) sum += partition == null ? 0 : partition.preloadWithSettings();
+        return sum;
     }
 
     /** Reads the slots of the tables and filters in which {@code call} looks up its rows. */
@@ -61,12 +93,6 @@ public final class CallPreloader {
     private static @Nullable TaskRow findTask(@Nullable Shard shard, ShardCall call) {
         if (shard == null || call.receipt == null) return null;
         return (TaskRow) shard.storage.rows.findRow(RowKeys.TASK, call.receipt.taskRow());
-    }
-
-    private static @Nullable QueuePartition findPartition(
-            @Nullable Shard shard, ShardCall call, @Nullable TaskRow task) {
-        if (shard == null || (task == null && !call.isEnqueue())) return null;
-        return shard.partitions.findPartition(task == null ? call.getFirstQueueId() : task.record.queueId);
     }
 
     private static int preloadLease(@Nullable Shard shard, @Nullable TaskRow task) {

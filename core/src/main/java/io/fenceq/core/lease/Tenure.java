@@ -59,14 +59,6 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         /** Returns by how much the encoding of the changed rows has grown since the last call. */
         int countAddedBytes();
 
-        /** See {@link #getReleasedSequence}. */
-        default void onReleased(long sequence) {}
-
-        /** Returns what preloads the reads of {@link #onReleased}, or null. */
-        default @Nullable Preloadable findNextRelease() {
-            return null;
-        }
-
         /** Called once, before the unconfirmed callbacks are abandoned. */
         void onFenced();
     }
@@ -81,6 +73,10 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private static final class Batch {
         final long sequence;
         final List<CommitCallback> callbacks = new ArrayList<>(0);
+
+        /** Runs after the callbacks. */
+        @Nullable
+        CommitCallback release;
 
         long estimatedBytes;
         boolean isNeeded;
@@ -269,6 +265,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         open.callbacks.add(callback::run);
     }
 
+    /** Calls {@code release} when {@link #getReleasedSequence} has reached the batch that is being encoded. */
+    public void setRelease(CommitCallback release) {
+        open.release = release;
+    }
+
     /** Returns the writer of one message that must await the next commit. {@link #sendAfterCommit} ends the message. */
     public FieldWriter beginOutput() {
         checkState(pipelines.output.size() == 0, "a message of %s bytes was not ended", pipelines.output.size());
@@ -440,7 +441,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
                 batch.callbacks.get(index).onCommitted();
             }
             releasedSequence = batch.sequence;
-            listener.onReleased(releasedSequence);
+            if (batch.release != null) batch.release.onCommitted();
         }
     }
 
@@ -497,43 +498,39 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     /** One transmission of one batch. */
     private final class CommitAttempt implements RequestPipeline.ResultHandler<WriteResult> {
-        private final long sequence;
-        private final boolean hasCompletion;
+        private final Batch batch;
         private final long sentEpoch = epoch;
         private final long confirmedBeforeSend = confirmedSequence;
 
         CommitAttempt(Batch batch) {
-            sequence = batch.sequence;
-            hasCompletion = batch.hasCompletion;
+            this.batch = batch;
         }
 
         @Override
         public int preloadMemory() {
-            Batch batch = sent.peek();
-            Preloadable release = listener.findNextRelease();
             return (int) (open.sequence + confirmedSequence)
-                    + (batch == null ? 0 : batch.callbacks.size())
-                    + (release == null ? 0 : release.preloadMemory());
+                    + (sent.peek() == null ? 0 : 1)
+                    + batch.callbacks.size()
+                    + (batch.release == null ? 0 : batch.release.preloadMemory());
         }
 
         @Override
         public void addChildren(List<Preloadable> children) {
-            Batch batch = sent.peek();
-            Preloadable release = listener.findNextRelease();
-            if (batch != null) Preloader.addFirstChunk(batch.callbacks, children);
-            if (release != null) release.addChildren(children);
+            if (batch.sequence <= confirmedSequence || isFenced) return;
+            Preloader.addFirstChunk(batch.callbacks, children);
+            if (batch.release != null) batch.release.addChildren(children);
         }
 
         @Override
         public void onResult(WriteResult result) {
-            handleResult(result, confirmedBeforeSend, hasCompletion);
+            handleResult(result, confirmedBeforeSend, batch.hasCompletion);
             onOverdue();
         }
 
         @Override
         public void onOverdue() {
             boolean wasResent = sentEpoch < resendEpoch;
-            if (!isFenced && sequence > confirmedSequence && !wasResent) resendUnconfirmedBatches();
+            if (!isFenced && batch.sequence > confirmedSequence && !wasResent) resendUnconfirmedBatches();
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.fenceq.core.shard;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.environment.Preloader;
@@ -8,6 +7,7 @@ import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,8 @@ public final class CallPreloader {
         for (int index = 0; index < queueIds.length; index++) {
             TaskRow task = tasks[index];
             if (task != null) queueIds[index] = task.record.queueId;
-            else if (calls.get(index).isEnqueue()) queueIds[index] = calls.get(index).getFirstQueueId();
+            else if (calls.get(index).isEnqueue())
+                queueIds[index] = calls.get(index).getFirstQueueId();
             queueBits |= 1L << HashCommon.mix(queueIds[index]);
         }
         if (!areShardsCold && !hasManyValues(queueBits, queueIds.length)) return 0;

@@ -335,18 +335,8 @@ public final class Shard implements Preloadable {
         }
 
         @Override
-        public @Nullable Preloadable findNextRelease() {
-            return storage.rows.findNextRelease();
-        }
-
-        @Override
         public int countAddedBytes() {
             return storage.rows.countAddedBytes();
-        }
-
-        @Override
-        public void onReleased(long sequence) {
-            storage.rows.releaseCommit(sequence);
         }
 
         @Override

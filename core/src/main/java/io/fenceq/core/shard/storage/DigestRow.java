@@ -30,7 +30,7 @@ public abstract class DigestRow extends Row {
 
     @Override
     public int preloadMemory() {
-        return super.preloadMemory() + storage.rows.preloadSlot(getTable(), digest);
+        return super.preloadMemory() + storage.rows.preloadSlot(this);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.storage;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -8,8 +9,8 @@ import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.lease.Tenure;
 import io.fenceq.store.Mutations;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,11 +23,26 @@ import org.jspecify.annotations.Nullable;
 public final class RowCache implements Preloadable {
     private static final int EXPECTED_ROW_BYTES = 128;
 
-    /** Rows that each have one pin until the commit {@code sequence} is released. */
-    private record WrittenRows(long sequence, List<Row> rows) implements Preloadable {
+    /** Rows that each have one pin until their commit is released. */
+    private final class WrittenRows implements Tenure.CommitCallback {
+        final List<Row> rows;
+
+        WrittenRows(int expectedCount) {
+            rows = new ArrayList<>(expectedCount);
+        }
+
+        @Override
+        public void onCommitted() {
+            if (equals(lastWrittenRows)) lastWrittenRows = null;
+            for (int index = 0; index < rows.size(); index++) {
+                if (index > 0) Preloader.preloadChunk(rows, index);
+                unpin(rows.get(index));
+            }
+        }
+
         @Override
         public int preloadMemory() {
-            return rows.size();
+            return rows.size() + (isClosed ? 1 : 0);
         }
 
         @Override
@@ -46,8 +62,8 @@ public final class RowCache implements Preloadable {
     /** Null until the open batch changes a row, so that the list is in the processor's cache. */
     private @Nullable List<Row> changedRows;
 
-    /** In the order of their commits. The last belongs to the latest sealed batch that changed a row, until that is released. */
-    private final ArrayDeque<WrittenRows> writtenRows = new ArrayDeque<>();
+    /** Those of the latest sealed batch that changed a row, until that is released. */
+    private @Nullable WrittenRows lastWrittenRows;
 
     private boolean isClosed;
 
@@ -106,9 +122,7 @@ public final class RowCache implements Preloadable {
 
     @Override
     public int preloadMemory() {
-        return uncountedRows.size()
-                + (writtenRows.peekLast() == null ? 0 : 1)
-                + (changedRows == null ? 0 : changedRows.size());
+        return uncountedRows.size() + (changedRows == null ? 0 : changedRows.size());
     }
 
     @Override
@@ -116,14 +130,13 @@ public final class RowCache implements Preloadable {
         if (changedRows != null) Preloader.addFirstChunk(changedRows, children);
     }
 
-    /** Returns the rows that the next {@link #releaseCommit} unpins, or null. */
-    public @Nullable Preloadable findNextRelease() {
-        return writtenRows.peek();
-    }
-
     /** Reads the memory with which {@link #findRow} begins. See {@link Preloader}. */
     public int preloadSlot(byte table, RowDigest digest) {
-        return getTable(table).preloadSlot(digest);
+        return getTable(table).preloadSlot(digest.low());
+    }
+
+    int preloadSlot(DigestRow row) {
+        return getTable(row.getTable()).preloadSlot(row.digestLow);
     }
 
     /** Adds a row that is not in memory, and whose stored state is known without a read. The caller pins it at once. */
@@ -168,7 +181,7 @@ public final class RowCache implements Preloadable {
             evict(row);
         } else if (row.pinCount == 0 && row.writeSequence > storage.tenure.getReleasedSequence()) {
             row.pinCount++;
-            writtenRows.getLast().rows.add(row);
+            requireNonNull(lastWrittenRows).rows.add(row);
         } else if (row.pinCount == 0) {
             if (row.isCacheable()) budget.add(row);
             else evict(row);
@@ -194,16 +207,6 @@ public final class RowCache implements Preloadable {
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
     }
 
-    /** Unpins the rows that awaited the commit {@code sequence}. */
-    public void releaseCommit(long sequence) {
-        if (writtenRows.isEmpty() || writtenRows.element().sequence > sequence) return;
-        List<Row> rows = writtenRows.remove().rows;
-        for (int index = 0; index < rows.size(); index++) {
-            if (index > 0) Preloader.preloadChunk(rows, index);
-            unpin(rows.get(index));
-        }
-    }
-
     /** Returns by how much the changed rows have grown since the last call. Call it between two atomic changes. */
     public int countAddedBytes() {
         int addedBytes = 0;
@@ -222,8 +225,9 @@ public final class RowCache implements Preloadable {
         for (Row row : uncountedRows) row.isUncounted = false;
         uncountedRows.clear();
         if (changedRows == null) return;
-        List<Row> pinnedRows = new ArrayList<>(changedRows.size());
-        writtenRows.add(new WrittenRows(storage.tenure.getOpenSequence(), pinnedRows));
+        lastWrittenRows = new WrittenRows(changedRows.size());
+        storage.tenure.setRelease(lastWrittenRows);
+        List<Row> pinnedRows = lastWrittenRows.rows;
         // The encoding of its tasks decides whether an ordering key needs a row.
         encodeRows(changedRows, /* selectsKeys= */ false, mutations, pinnedRows);
         encodeRows(changedRows, /* selectsKeys= */ true, mutations, pinnedRows);

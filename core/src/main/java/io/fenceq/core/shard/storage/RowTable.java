@@ -36,8 +36,8 @@ final class RowTable {
     }
 
     /** Reads the first slot of a probe, and no row. */
-    int preloadSlot(RowDigest digest) {
-        int slot = computeHash(digest.low()) & (hashes.length - 1);
+    int preloadSlot(long digestLow) {
+        int slot = computeHash(digestLow) & (hashes.length - 1);
         return hashes[slot] + (rows[slot] == null ? 0 : 1);
     }
 

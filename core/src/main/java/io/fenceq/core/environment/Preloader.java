@@ -53,7 +53,8 @@ public final class Preloader {
 
     /** Adds the first chunk of {@code items} to {@code children}. */
     public static void addFirstChunk(List<? extends Preloadable> items, List<Preloadable> children) {
-        for (int index = 0; index < Math.min(CHUNK_SIZE, items.size()); index++) children.add(items.get(index));
+        // Unlike add, this reads no item.
+        children.addAll(items.size() <= CHUNK_SIZE ? items : items.subList(0, CHUNK_SIZE));
     }
 
     /** Reads the length and the first cache lines of {@code bytes}, after which the processor prefetches the others. */

@@ -43,7 +43,8 @@ public final class CallPreloader {
             tasks[index] = findTask(shards[index], calls.get(startIndex + index));
         for (TaskRow task : tasks) sum += task == null ? 0 : task.preloadWithKey();
         sum += preloadPartitions(calls.subList(startIndex, startIndex + count), shards, tasks, areShardsCold);
-        if (areShardsCold) for (int index = 0; index < count; index++) sum += preloadLease(shards[index], tasks[index]);
+        if (areShardsCold)
+            for (int index = 0; index < count; index++) sum += preloadCompletion(shards[index], tasks[index]);
         Preloader.keepReads(sum);
     }
 
@@ -96,7 +97,8 @@ public final class CallPreloader {
         return (TaskRow) shard.storage.rows.findRow(RowKeys.TASK, call.receipt.taskRow());
     }
 
-    private static int preloadLease(@Nullable Shard shard, @Nullable TaskRow task) {
-        return shard == null || task == null ? 0 : shard.lifecycle.deadlines.preloadLease(task);
+    private static int preloadCompletion(@Nullable Shard shard, @Nullable TaskRow task) {
+        if (shard == null || task == null) return 0;
+        return shard.lifecycle.deadlines.preloadLease(task) + shard.storage.filters.preloadMemory();
     }
 }

@@ -324,7 +324,6 @@ public final class Shard implements Preloadable {
         public int preloadMemory() {
             return format.preloadMemory()
                     + storage.rows.preloadMemory()
-                    + storage.filters.preloadMemory()
                     + partitions.resident.preloadMemory()
                     + lifecycle.preloadMemory();
         }

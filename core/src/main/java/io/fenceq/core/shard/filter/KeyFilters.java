@@ -61,7 +61,7 @@ public final class KeyFilters implements Preloadable {
         return true;
     }
 
-    /** Preloads what a commit reads. */
+    /** Preloads the log that {@link #recordRetiredTask} appends to. */
     @Override
     public int preloadMemory() {
         return retiredKeys.preloadMemory();

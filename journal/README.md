@@ -29,6 +29,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [A gateway on each client thread](gateway-threads.md) | Taking the gateway off the owner's thread |
 | [Where the time goes, and pacing the event loops](event-loop-pacing.md) | Wake-ups against batch size |
 | [Requests pass the gateway as bytes](flat-gateway.md) | What the gateway keeps of a request |
+| [Tasks that share a packet](shared-packets.md) | The gateways' packets with thousands of workers |
 | [What a task costs its owner](owner-cost.md) | CPU time per task |
 | [What the flat path gained in a cluster](flat-path-measurements.md) | Alternating runs against 0.4.1 |
 | [An owner without message objects](flat-owner.md) | Decoding in place, tables by digest, and one output buffer per commit |

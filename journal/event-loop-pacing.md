@@ -101,3 +101,19 @@ hosts that differed:
 | **With one client thread per broker instead of two** | 16.6; at 140,000 tasks/s, 22.3 instead of 32 |
 
 So a broker has fewer client threads than before. Three store groups instead of one cost about 6 µs more per task, and two groups loaded three brokers unevenly.
+
+## Pacing at the rates of `peak`
+
+A thread has 33,000 requests per second there at 100,000 tasks/s, so its interval came only from the queueing of store writes. Whenever another change shortened that queue, the loops iterated more often and spent the gain.
+Single runs of a sixth of `peak` on 6 cores of a busy host, with a fixed lower bound:
+
+| Interval (ms) | Gateway; owner; store (µs per task) | Dispatch p50; p99 (ms) | Cores of steal |
+|---|---|---|---|
+| 1.15 | 28.5; 31.5; 68 | 10; 73 | 2.0 |
+| **2** | 26.3; 28.5; 59 | 10; 28 | 0.5 |
+| 4 | 24.5; 28.1; 60 | 18; 51 | 2.1 |
+
+The interval now rises from 0 at 24,000 requests per second to 2 ms at 32,000, and further only from 120,000 on. The threads of `reference` and of `peer` stay below that range.
+**The cost** is about 4 ms at the median between 32,000 and 60,000 requests per thread and second, as an estimate from four paced steps. Callers that wait for each answer need more concurrency to exceed that rate.
+
+On a third of `reference`, a gateway thread iterated every 430 µs without pacing, so only an interval that its p99 cannot afford would save anything.

@@ -59,3 +59,22 @@ but the first 300,000 tasks took as long (5.0 against 5.4 s), and later ones 7.4
 In a cluster under a rising load, the brokers' optimizing compiler took 24 µs per task during the first steps, on the cores that the load needed. With the two
 limits above it took 9.4 µs, and the brokers' later cost was the same (18.0 against 17.8 µs). These were single runs. **Wrong guess:** that the loop without sockets,
 which has idle cores for its compiler, predicts this. The limits are now set.
+
+## What the young collections did on `peak`
+
+At 100,000 tasks/s, a broker paused for 30 to 47 ms every 2.5 s, and promoted 10 to 20 MB/s. A heap dump with unreachable objects has each object's address as its ID, so the top of the old generation
+shows what was promoted last, and references from it into the young generation show the dirty cards. This is one dump of a sixth of `peak` at half its rate, on a host with much steal:
+
+| | Share | Cause |
+|---|---|---|
+| Promoted bytes | 90% | Arrays of `WriterPool`. It had two size classes, so a few buffers of a megabyte filled it, and the others were dropped and grown again. |
+| Dirty cards | 61% | A task stored new totals, a name and an index into its old partition. |
+| | 22% | Entries and tables of linked hash maps |
+
+**Wrong guess:** that waiting tasks and leases were promoted. They were 0.3%.
+
+The pool now has 14 size classes under one limit, and each survivor space is a sixteenth of the young generation instead of an eighth. With these and the [owner's changes](owner-cost.md), the same slice at its full rate
+paused for 7 to 18 ms every 4.8 s and promoted about 1 MB/s; before, it paused for 32 to 147 ms every 3.5 s on a busier host. Neither change was measured alone.
+
+The parallel collector stays. One run with ZGC and compact object headers lost 14 cores to steal, and shows only that its threads took 7 µs per task, against 1 to 2.
+Compact headers need a launcher that knows its JDK, because JDK 17 refuses the option and ignoring unknown options would hide a user's typing errors.

@@ -193,7 +193,7 @@ final class LoadModel implements Clock {
         return !actionsByNanos.isEmpty() && actionsByNanos.firstKey() <= nowNanos;
     }
 
-    private void schedule(long delayNanos, Runnable action) {
+    void schedule(long delayNanos, Runnable action) {
         // Task keys take their numbers from nextId. Consecutive ones would be sampled more evenly than real keys.
         nextId++;
         actionsByNanos

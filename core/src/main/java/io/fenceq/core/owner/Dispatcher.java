@@ -11,6 +11,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.admission.AdmissionControl;
 import io.fenceq.core.admission.WorkScheduler;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.RecentConnections;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.owner.TurnOrder.Choice;
@@ -42,6 +43,10 @@ final class Dispatcher {
     final MissedTurns missedTurns = new MissedTurns(this);
     final SelectorIndex index = new SelectorIndex(text -> new Selector(text, this), missedTurns::removePartition);
     final PollTurns pollTurns = new PollTurns(index);
+
+    /** The lifetime bounds how long a worker takes all tasks of a subscription, so a light load is spread over all workers. */
+    final RecentConnections recentConnections = new RecentConnections(/* capacity= */ 8, 40 * MILLISECOND);
+
     private final AnswerLatency localLatency = new AnswerLatency(MILLISECOND);
     private final AnswerLatency remoteLatency = new AnswerLatency(5 * MILLISECOND);
 

@@ -97,6 +97,8 @@ final class PendingPull implements LeaseGrant {
     @Override
     public void onReserved(int bodyBytes, int metadataBytes) {
         addUnusedCredits(-1);
+        if (pull.getConnectionId() != 0)
+            dispatcher.recentConnections.addConnection(pull.getConnectionId(), dispatcher.context.getNanos());
         if (pull.getAllowsPrefetch()) prefetcher.recordLease(subscriber);
         if (isWaitingPoll()) {
             isImmediate = true;

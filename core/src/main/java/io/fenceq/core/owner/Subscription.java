@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import io.fenceq.core.common.RecentConnections;
 import io.fenceq.core.proto.Announcement;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +28,9 @@ final class Subscription {
     // Pulls with unused credits, in the order in which they are served.
     private final ObjectLinkedOpenHashSet<PendingPull> localPulls = new ObjectLinkedOpenHashSet<>(1);
     private final ObjectLinkedOpenHashSet<PendingPull> remotePulls = new ObjectLinkedOpenHashSet<>(1);
+
+    /** Has one of the {@link #localPulls} of a shared connection, or none. */
+    private final Long2ObjectMap<PendingPull> pullsByConnectionId = new Long2ObjectOpenHashMap<>(0);
 
     /** It waits for a missed turn, and is in neither set above, so the other tasks are announced. */
     private @Nullable PendingPull heldPull;
@@ -58,7 +64,21 @@ final class Subscription {
     /** Returns the pull that gets the next task. There must be one. */
     PendingPull getNextPull() {
         boolean isRemote = localPulls.isEmpty() || (!remotePulls.isEmpty() && prefetcher.isRemoteTurn());
-        return (isRemote ? remotePulls : localPulls).first();
+        return isRemote ? remotePulls.first() : getNextLocalPull();
+    }
+
+    /** A pull on a shared connection lets those go first whose tasks can share a packet with recent ones. */
+    private PendingPull getNextLocalPull() {
+        PendingPull first = localPulls.first();
+        if (first.getPull().getConnectionId() == 0 || immediatePullCount > 0) return first;
+        RecentConnections connections = dispatcher.recentConnections;
+        for (int index = 0, count = connections.countConnections(dispatcher.context.getNanos());
+                index < count;
+                index++) {
+            PendingPull pull = pullsByConnectionId.get(connections.getConnectionId(index));
+            if (pull != null) return pull;
+        }
+        return first;
     }
 
     /** Serves the other pulls first, which spreads tasks over workers. */
@@ -86,6 +106,7 @@ final class Subscription {
                 heldPull == null && getPulls(pull).remove(pull),
                 "pullId=%s cannot be held",
                 pull.getPull().getPullId());
+        pullsByConnectionId.remove(pull.getPull().getConnectionId(), pull);
         heldPull = pull;
     }
 
@@ -100,6 +121,8 @@ final class Subscription {
 
     private void offerCredits(PendingPull pull) {
         getPulls(pull).add(pull);
+        if (pull.getPull().getConnectionId() != 0)
+            pullsByConnectionId.putIfAbsent(pull.getPull().getConnectionId(), pull);
         while (!idleSelectors.isEmpty()) {
             Selector selector = idleSelectors.iterator().next();
             idleSelectors.remove(selector);
@@ -114,6 +137,7 @@ final class Subscription {
                     getPulls(pull).remove(pull),
                     "pullId=%s has no unused credits",
                     pull.getPull().getPullId());
+        pullsByConnectionId.remove(pull.getPull().getConnectionId(), pull);
         if (pull.isImmediate()) immediatePullCount--;
     }
 

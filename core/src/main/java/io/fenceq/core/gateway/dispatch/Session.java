@@ -14,6 +14,9 @@ public abstract class Session {
     /** Changed through {@link WorkerPool#addCredits}. */
     int freeCredits;
 
+    /** Maintained by {@link ConnectionAffinity}. */
+    long lastPullNumber;
+
     Session(long id, WorkerPool pool) {
         this.id = id;
         this.pool = pool;

@@ -58,6 +58,7 @@ public final class StreamSession extends Session {
         omitsIdempotencyKey = subscription.getOmitIdempotencyKey();
         liveness = new WorkerLiveness(pools.context, subscription, this::offerCredits);
         pools.addSession(this);
+        pool.affinity.addSession(this);
         mayHaveLostHandOut = subscription.getResumed();
         if (subscription.getResumed()) pools.reportResumption(this);
     }
@@ -140,6 +141,7 @@ public final class StreamSession extends Session {
         closeNoticeProbes();
         endedSessions.forEach(pools::removeSession);
         pools.removeSession(this);
+        pool.affinity.removeSession(this);
         pools.registry.leavePool(this);
         pools.reportInterruption(this);
     }

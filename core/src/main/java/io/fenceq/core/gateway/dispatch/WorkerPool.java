@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.fenceq.core.common.PriorityLevels;
 import io.fenceq.core.common.PriorityShare;
+import io.fenceq.core.common.RecentConnections;
 import io.fenceq.core.gateway.routing.OwnerLink;
 import io.fenceq.core.proto.Announcement;
 import io.fenceq.core.proto.CreditOffer;
@@ -69,6 +70,7 @@ public final class WorkerPool {
     final long id;
     final List<String> selectors;
     public final PoolSubscriptions subscriptions;
+    final ConnectionAffinity affinity;
 
     /** The sessions that receive lease notices. A finished poll can be among them. */
     final Set<Session> sessions = new LinkedHashSet<>();
@@ -128,6 +130,7 @@ public final class WorkerPool {
         this.id = id;
         this.selectors = selectors;
         subscriptions = new PoolSubscriptions(pools, this);
+        affinity = new ConnectionAffinity(pools);
     }
 
     boolean hasAnnouncedTasks() {
@@ -420,14 +423,18 @@ public final class WorkerPool {
                 Math.min(
                         request.getMaxCredits(),
                         spareCredits / subscriptions.getLinks().size()));
-        while (credits > 0) {
-            Session session = freeSessions.stream()
-                    .filter(Session::allowsPrefetch)
-                    .findFirst()
-                    .orElseThrow();
-            credits -= sendPull(session, owner, credits, true, false);
+        while (credits > 0 && affinity.isOverdue(getNextPrefetchSession(), freeSessions.size()))
+            credits -= sendPull(getNextPrefetchSession(), owner, credits, true, false);
+        RecentConnections connections = DispatchRequests.of(owner.link).recentConnections;
+        for (Session session : affinity.findSessions(connections, credits, freeSessions.size())) {
+            if (credits > 0) credits -= sendPull(session, owner, credits, true, false);
         }
+        while (credits > 0) credits -= sendPull(getNextPrefetchSession(), owner, credits, true, false);
         sendOffer(owner, true);
+    }
+
+    private Session getNextPrefetchSession() {
+        return freeSessions.stream().filter(Session::allowsPrefetch).findFirst().orElseThrow();
     }
 
     /** Returns what one request may take. The other half stays for announcements and for the other owners. */
@@ -449,6 +456,13 @@ public final class WorkerPool {
             Session session, OwnerCredits owner, int requestedCredits, boolean isPrefetch, boolean isForSlowTasks) {
         Pull.Builder request = session.preparePull(requestedCredits);
         if (freeSessions.remove(session)) freeSessions.add(session);
+        affinity.recordPull(session);
+        long connectionId =
+                isPrefetch && isLocal(owner.link) ? affinity.getSharedConnectionId(session, request.getCredits()) : 0;
+        if (connectionId != 0) {
+            request.setConnectionId(connectionId);
+            DispatchRequests.of(owner.link).recentConnections.addConnection(connectionId, pools.context.getNanos());
+        }
         var pull =
                 new OutstandingPull(pools.createId(), session, owner, request.getCredits(), pools.context.getNanos());
         session.pulls.add(pull);

@@ -3,6 +3,8 @@ package io.fenceq.core.gateway.dispatch;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.core.common.Timers;
@@ -42,6 +44,9 @@ public final class WorkerPools implements Router.Listener {
     final Set<PoolSubscriptions> subscriptionsWithUnneededLinks = new LinkedHashSet<>();
 
     final Set<PoolSubscriptions> subscriptionsAwaitingLookUp = new LinkedHashSet<>();
+    /** Has the connection of each stream with a session. */
+    final Multiset<Long> sessionConnectionIds = HashMultiset.create();
+
     private final Map<Long, Session> sessionsById = new LinkedHashMap<>();
     private final ArrayDeque<WorkerPool> changedPools = new ArrayDeque<>();
     private final Timers.Timer maintenanceTimer;

@@ -51,6 +51,8 @@ final class LoadModel implements Clock {
     private static final long STEP_NANOS = MILLISECOND / 2;
     private static final long CHECKPOINT_NANOS = 2 * SECOND;
 
+    private static final long BUFFERED_DISK_NANOS = 3 * SECOND;
+
     private static final int SHARD_COUNT = 8;
     private static final int SLOT_COUNT = 2_000;
     private static final String BATCH_KEY = "batch";
@@ -84,6 +86,9 @@ final class LoadModel implements Clock {
     private long storeBusyUntilNanos;
     private long lastReplyNanos;
     private int checkpointedRowCost;
+    private long diskNanosPerBody;
+    private long diskBusyUntilNanos;
+    private boolean isWriterBehind;
     private long replyStallNanos;
     private long replyPeriodNanos = SECOND;
 
@@ -92,6 +97,7 @@ final class LoadModel implements Clock {
         setCapacity(tasksPerSecond);
         Store connection = new InMemoryCluster(SHARD_COUNT).connect(Runnable::run);
         Store store = Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("isWriterBehind")) return isWriterBehind;
             boolean isWrite = method.getName().equals("write");
             if (!isWrite && !method.getName().equals("read")) return method.invoke(connection, arguments);
             schedule(
@@ -163,6 +169,16 @@ final class LoadModel implements Clock {
         checkpointedRowCost = rowCount;
     }
 
+    /**
+     * As in the built-in store, bodies reach the disk after their commits, and delay all writes once the buffers are full. The store
+     * reports every 50 ms whether four fifths of the buffers are.
+     */
+    void setDiskCapacity(int bodiesPerSecond) {
+        diskNanosPerBody = SECOND / bodiesPerSecond;
+        isWriterBehind = diskBusyUntilNanos - nowNanos > BUFFERED_DISK_NANOS * 4 / 5;
+        schedule(50 * MILLISECOND, () -> setDiskCapacity(bodiesPerSecond));
+    }
+
     /** Creates queues that share a load, which starts at a rate of 0 and without a worker. */
     Load addLoad(String name, int queueCount) {
         for (int index = 0; index < queueCount; index++) {
@@ -221,6 +237,10 @@ final class LoadModel implements Clock {
                     boolean isTaskRow = key[0] == RowKeys.TASK || key[0] == RowKeys.COMBINED_TASK;
                     long nanos = rowNanos * ((isTaskRow ? 1 : 0) + (value.length >> 10));
                     storeBusyUntilNanos += isResent ? nanos / 2 : nanos;
+                    if (diskNanosPerBody > 0 && key[0] == RowKeys.BODY && !isResent) {
+                        diskBusyUntilNanos = Math.max(diskBusyUntilNanos, nowNanos) + diskNanosPerBody;
+                        storeBusyUntilNanos = Math.max(storeBusyUntilNanos, diskBusyUntilNanos - BUFFERED_DISK_NANOS);
+                    }
                     if (checkpointedRowCost > 0 && isTaskRow) {
                         Long lastNanos = lastWriteNanosByKey.put(ByteString.copyFrom(key), nowNanos);
                         if (lastNanos != null && lastNanos / CHECKPOINT_NANOS != nowNanos / CHECKPOINT_NANOS)

@@ -50,6 +50,14 @@ public interface Store extends AutoCloseable {
         return false;
     }
 
+    /**
+     * Returns whether {@code group} last reported that it has confirmed rows faster than it can store them. Its latency does not show
+     * that yet, but further long-lived rows would delay all of its writes.
+     */
+    default boolean isWriterBehind(int group) {
+        return false;
+    }
+
     /** Returns false if the store has reported that it can confirm no write, although it may answer heartbeats. */
     default boolean isWritable() {
         return true;

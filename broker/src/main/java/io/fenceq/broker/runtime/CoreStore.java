@@ -55,6 +55,11 @@ final class CoreStore implements Store {
     }
 
     @Override
+    public boolean isWriterBehind(int group) {
+        return store.isWriterBehind(group);
+    }
+
+    @Override
     public boolean isSpaceCritical(int group) {
         return store.isSpaceCritical(group);
     }

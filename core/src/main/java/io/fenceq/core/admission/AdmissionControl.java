@@ -7,6 +7,7 @@ import io.fenceq.protocol.Enqueues;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /** An owner's schedulers, and what they share. Each store group has one, so a slow group delays only its own shards. */
@@ -20,15 +21,22 @@ public final class AdmissionControl {
     final Runnable onChunkStarted;
     private final Context context;
     private final IntToLongFunction minStoreNanosByGroup;
+    private final IntPredicate isWriterBehindByGroup;
     private final List<WorkScheduler> schedulers = new ArrayList<>();
     private final LongLinkedOpenHashSet sampledKeys = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet abandonedEnqueueIds = new LongLinkedOpenHashSet();
 
     /**
      * @param minStoreNanosByGroup gives the lowest recent latency of any store request
+     * @param isWriterBehindByGroup see {@link io.fenceq.store.Store#isWriterBehind}
      * @param onChunkStarted runs each time that a chunk of waiting work has started at once
      */
-    public AdmissionControl(Context context, IntToLongFunction minStoreNanosByGroup, Runnable onChunkStarted) {
+    public AdmissionControl(
+            Context context,
+            IntToLongFunction minStoreNanosByGroup,
+            IntPredicate isWriterBehindByGroup,
+            Runnable onChunkStarted) {
+        this.isWriterBehindByGroup = isWriterBehindByGroup;
         this.onChunkStarted = onChunkStarted;
         this.minStoreNanosByGroup = minStoreNanosByGroup;
         this.context = context;
@@ -53,6 +61,7 @@ public final class AdmissionControl {
         for (int group = 0; group < schedulers.size(); group++) {
             WorkScheduler scheduler = schedulers.get(group);
             scheduler.setMinStoreLatency(minStoreNanosByGroup.applyAsLong(group));
+            scheduler.setWriterBehind(isWriterBehindByGroup.test(group));
             scheduler.startWaitingWork();
         }
     }

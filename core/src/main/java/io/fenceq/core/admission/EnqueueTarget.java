@@ -7,6 +7,6 @@ public interface EnqueueTarget {
     /** Calls {@code responder} once. */
     void startEnqueue(ShardCall call);
 
-    /** Returns whether so many ready tasks have the fairness key of {@code call} that a delay of its enqueue delays no hand-out. */
+    /** Returns whether so many ready tasks precede those of {@code call} that a delay of its enqueue delays no hand-out. */
     boolean isBehindBacklog(ShardCall call);
 }

@@ -1,6 +1,7 @@
 package io.fenceq.core.admission;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.call.ShardCall;
@@ -37,6 +38,9 @@ public final class WorkScheduler {
     /** Under lasting overload, regular enqueues form a standing queue once some have waited at this many checks in a row. */
     private static final int STANDING_QUEUE_CHECK_COUNT = 40;
 
+    /** Covers the time in which backlogs fill the store's next buffer. */
+    private static final long DISK_LIMIT_NANOS = 3 * SECOND;
+
     /** A turn of hand-outs runs the dispatcher, so it covers several. */
     private static final int HAND_OUTS_PER_TURN = 8;
 
@@ -64,7 +68,7 @@ public final class WorkScheduler {
 
     private final Long2ObjectMap<HandOutFlow> handOutFlowsByQueueId = new Long2ObjectLinkedOpenHashMap<>();
 
-    /** Holds every flow that has waiting work, and possibly others. */
+    /** Holds every flow that has waiting work and is not {@linkplain #isWriterBehind suspended}, and possibly others. */
     private final PriorityQueue<Flow> flowsByServedCost =
             new PriorityQueue<>(Comparator.comparingLong(flow -> flow.servedCost));
 
@@ -97,6 +101,11 @@ public final class WorkScheduler {
 
     private boolean isOverloadLasting;
 
+    /** Suspends the flows that are behind a backlog, because their rows are the ones that the store must put on its disk. */
+    private boolean isWriterBehind;
+
+    private long diskLimitEndNanos;
+
     WorkScheduler(Context context, AdmissionControl owner) {
         this.context = context;
         this.owner = owner;
@@ -112,7 +121,7 @@ public final class WorkScheduler {
         long nowNanos = context.getNanos();
         var enqueue = new Enqueue(call, target, nowNanos);
         long queueId = call.getFirstQueueId();
-        EnqueueFlow flow = waitingBacklogCost > 0 || call.tasks.get(0).options.hasFairnessKey()
+        EnqueueFlow flow = waitingBacklogCost > 0 || target.isBehindBacklog(call)
                 ? selectFlow(enqueue)
                 : enqueueFlowsByQueueId.get(queueId);
         if (flow == null) {
@@ -228,6 +237,17 @@ public final class WorkScheduler {
         windows.setMinStoreLatency(nanos);
     }
 
+    void setWriterBehind(boolean isBehind) {
+        if (isWriterBehind && !isBehind) backlogFlows.forEach(this::scheduleFlow);
+        isWriterBehind = isBehind;
+        if (isBehind) diskLimitEndNanos = context.getNanos() + DISK_LIMIT_NANOS;
+    }
+
+    /** If so, a burst of the enqueues that were suspended would delay regular work, and only hasten their next suspension. */
+    private boolean isDiskLimited() {
+        return context.getNanos() < diskLimitEndNanos;
+    }
+
     int getWaitingCost() {
         return waitingCost;
     }
@@ -256,7 +276,7 @@ public final class WorkScheduler {
             }
             if (turnCount % context.options.getChunkCallCount() == 0) owner.onChunkStarted.run();
         }
-        if (waitingBacklogCost > 0) backlogFlows.forEach(this::startOverdueEnqueues);
+        if (waitingBacklogCost > 0 && !isDiskLimited()) backlogFlows.forEach(this::startOverdueEnqueues);
         long nextStartNanos = windows.getNextBulkStartNanos();
         if (!flowsByServedCost.isEmpty() && nextStartNanos > context.getNanos()) pacingTimer.scheduleBy(nextStartNanos);
     }
@@ -264,8 +284,9 @@ public final class WorkScheduler {
     private void startOverdueEnqueues(EnqueueFlow flow) {
         while (!flow.isEmpty()
                 && windows.hasCapacity()
-                && (flow.hasYieldedLongEnough(context.getNanos()) || !owner.hasYieldingCapacity()))
-            startFirstEnqueue(flow);
+                && (!windows.hasRegularWork()
+                        || flow.hasYieldedLongEnough(context.getNanos())
+                        || !owner.hasYieldingCapacity())) startFirstEnqueue(flow);
     }
 
     /** While regular work waits, its latency is lost anyway, so bulk work gets its fair share of the whole window. */
@@ -275,6 +296,10 @@ public final class WorkScheduler {
 
     /** Returns the cost that has started. */
     private long serveFlow(Flow flow) {
+        if (isWriterBehind && flow instanceof EnqueueFlow enqueues && enqueues.isBehindBacklog) {
+            flow.isScheduled = false;
+            return 0;
+        }
         virtualTime = flow.servedCost;
         long cost =
                 flow instanceof EnqueueFlow enqueues ? startFirstEnqueue(enqueues) : startHandOuts((HandOutFlow) flow);
@@ -402,7 +427,7 @@ public final class WorkScheduler {
         if (windows.isStalled()) floodDetector.startPeriod(nowNanos);
         else if (windows.isWithholdingAll()) floodDetector.skipInterval(CHECK_INTERVAL_NANOS, nowNanos);
         floodDetector.updateState(nowNanos, hasRefusals, hasLongWait);
-        windows.setCatchingUp(hasRefusals && !floodDetector.isFlooded());
+        windows.setCatchingUp(hasRefusals && !floodDetector.isFlooded() && !isDiskLimited());
         isOverloadLasting = floodDetector.isFlooded() || hasLastingRefusals;
         contendedCheckCount = isOverloadLasting && !regularEnqueues.isEmpty() ? contendedCheckCount + 1 : 0;
         if (!floodDetector.isFlooded()) floodedShards.clear();

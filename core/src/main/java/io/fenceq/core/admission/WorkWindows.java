@@ -70,6 +70,10 @@ final class WorkWindows {
         return mayWithholdBacklogs && (probe.isWithholdingAll() || (probe.isRunning() && !hasRegularWork));
     }
 
+    boolean hasRegularWork() {
+        return hasRegularWork;
+    }
+
     boolean isBulkYielding() {
         return bulk.isYielding();
     }

@@ -124,6 +124,11 @@ public final class StorePipelines {
         return Math.min(reads.get(group).getRoundTripNanos(), writes.get(group).getRoundTripNanos());
     }
 
+    /** See {@link Store#isWriterBehind}. */
+    public boolean isWriterBehind(int group) {
+        return store.isWriterBehind(group);
+    }
+
     boolean isSpaceLow(int group) {
         return store.isSpaceLow(group);
     }

@@ -103,7 +103,8 @@ public final class Owner {
         this.context = context;
         this.pipelines = pipelines;
         this.membership = membership;
-        admissionControl = new AdmissionControl(context, pipelines::getMinLatencyNanos, this::finishChunk);
+        admissionControl = new AdmissionControl(
+                context, pipelines::getMinLatencyNanos, pipelines::isWriterBehind, this::finishChunk);
         dispatcher = new Dispatcher(context, admissionControl);
         resources = new ShardResources(context, pipelines, brokerLeases, dispatcher.index::updateEvictedQueue);
         admission = new PendingRequestLimit(

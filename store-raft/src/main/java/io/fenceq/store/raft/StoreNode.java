@@ -420,6 +420,11 @@ public final class StoreNode implements AutoCloseable {
         }
 
         @Override
+        public boolean isWriterBehind(int group) {
+            return states.get(group).isWriterBehind();
+        }
+
+        @Override
         public SpaceLevel getSpaceLevel() {
             return directory.getSpaceLevel(states.stream()
                     .mapToLong(GroupStateMachine::getTableFileBytes)

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RecordCopies;
@@ -26,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: {@link #allTasks} has every ready task, and a task has at most one rank, whose index has it too.
  */
 public final class ReadyTasks implements Preloadable {
+    /** A queue that is catching up after a stall has a shorter backlog. */
+    private static final long MIN_BACKLOG_NANOS = 5 * Context.SECOND;
+
+    /** For this long, the leases of a burst may not have begun. */
+    private static final long MAX_BURST_NANOS = 500 * Context.MILLISECOND;
+
     static final long NO_READY_TASK = Long.MAX_VALUE;
     static final long UNKNOWN_READY_TIME = Long.MIN_VALUE;
 
@@ -74,9 +81,22 @@ public final class ReadyTasks implements Preloadable {
         return inheritingTasks == null ? priority : Math.max(priority, inheritingTasks.getPriority());
     }
 
-    /** Returns whether the next task of {@code fairnessKey} would wait for a page of earlier ones of that key. */
+    /**
+     * Returns whether the next task of {@code fairnessKey} would wait for a page of earlier ones of that key, or without fairness keys
+     * for {@link #MIN_BACKLOG_NANOS}.
+     */
     public boolean hasBacklog(String fairnessKey) {
-        return fairTasks != null && fairTasks.hasBacklog(fairnessKey, partitions.storage.context.options.maxPageRows());
+        int pageRows = partitions.storage.context.options.maxPageRows();
+        if (countFairTasks() > 0 || !fairnessKey.isEmpty())
+            return fairTasks != null && fairTasks.hasBacklog(fairnessKey, pageRows);
+        if (countTasks() < pageRows / 8) return false;
+        long firstReadyNanos = getFirstReadyNanos();
+        boolean isBurst = firstReadyNanos != UNKNOWN_READY_TIME
+                && partitions.storage.context.getNanos() - firstReadyNanos < MAX_BURST_NANOS;
+        // The leased tasks leave at the rate of their attempts.
+        return !isBurst
+                && (double) countTasks() * partition.lastAttemptNanos
+                        >= (double) partition.countTasks(TaskState.LEASED) * MIN_BACKLOG_NANOS;
     }
 
     /** Returns whether the partition waits for the lease budget or for a rate limit. */

@@ -140,6 +140,10 @@ final class NodeConnection implements ConnectionListener {
         return state != null && state.isSpaceCritical();
     }
 
+    boolean isWriterBehind(int group) {
+        return state != null && state.groupsWithWriterBehind().contains(group);
+    }
+
     boolean isRecoveryLocked() {
         return state != null && state.isRecoveryLocked();
     }

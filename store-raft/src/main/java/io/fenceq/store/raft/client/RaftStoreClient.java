@@ -163,6 +163,12 @@ public final class RaftStoreClient implements Store {
     }
 
     @Override
+    public boolean isWriterBehind(int group) {
+        NodeConnection leader = router.getLeader(group);
+        return leader != null && leader.isWriterBehind(group);
+    }
+
+    @Override
     public boolean isSpaceCritical(int group) {
         return router.lacksSpace(group, NodeConnection::isSpaceCritical);
     }

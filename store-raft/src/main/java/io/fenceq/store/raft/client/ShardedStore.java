@@ -198,6 +198,12 @@ final class ShardedStore implements Store {
     }
 
     @Override
+    public boolean isWriterBehind(int group) {
+        RaftStoreClient client = clientsBySetIndex[group / groupsPerSet];
+        return client != null && client.isWriterBehind(group % groupsPerSet);
+    }
+
+    @Override
     public boolean isSpaceCritical(int group) {
         RaftStoreClient client = clientsBySetIndex[group / groupsPerSet];
         return client != null && client.isSpaceCritical(group % groupsPerSet);

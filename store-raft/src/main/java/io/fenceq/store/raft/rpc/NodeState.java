@@ -10,6 +10,7 @@ import java.util.List;
  * What a client needs to route requests.
  *
  * @param leaderTermByGroup for each group, the term in which the node leads it, or {@link #NOT_LEADER}
+ * @param groupsWithWriterBehind the groups that the node leads, and whose rows arrive faster than its disk takes them
  * @param isRecoveryLocked whether the node refuses reads and writes until a recovery has finished
  * @param replicas every replica that this node knows of
  * @param preferredGroups the groups that the node leads whenever it is healthy and no earlier leader zone is
@@ -20,6 +21,7 @@ public record NodeState(
         List<Long> leaderTermByGroup,
         boolean isSpaceLow,
         boolean isSpaceCritical,
+        List<Integer> groupsWithWriterBehind,
         boolean isRecoveryLocked,
         List<Endpoint> replicas,
         List<Integer> preferredGroups,
@@ -31,8 +33,8 @@ public record NodeState(
     public ByteBuf encode(ByteBuf output) {
         Lists.writeList(output, leaderTermByGroup, output::writeLong)
                 .writeBoolean(isSpaceLow)
-                .writeBoolean(isSpaceCritical)
-                .writeBoolean(isRecoveryLocked);
+                .writeBoolean(isSpaceCritical);
+        Lists.writeList(output, groupsWithWriterBehind, output::writeInt).writeBoolean(isRecoveryLocked);
         Lists.writeEndpoints(output, replicas);
         Frames.writeString(Lists.writeList(output, preferredGroups, output::writeInt), zone);
         Lists.writeStrings(output, leaderZones.names());
@@ -44,6 +46,7 @@ public record NodeState(
                 Lists.readList(input, input::readLong),
                 input.readBoolean(),
                 input.readBoolean(),
+                Lists.readList(input, input::readInt),
                 input.readBoolean(),
                 Lists.readEndpoints(input),
                 Lists.readList(input, input::readInt),

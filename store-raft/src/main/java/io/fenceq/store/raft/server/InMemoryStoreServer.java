@@ -116,6 +116,7 @@ public final class InMemoryStoreServer implements AutoCloseable {
                 Collections.nCopies(layout.groupCount(), TERM),
                 /* isSpaceLow= */ false,
                 /* isSpaceCritical= */ false,
+                /* groupsWithWriterBehind= */ List.of(),
                 /* isRecoveryLocked= */ false,
                 List.of(new Endpoint(NODE_NAME, getAddress())),
                 List.of(),

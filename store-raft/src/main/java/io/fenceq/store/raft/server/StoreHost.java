@@ -66,6 +66,9 @@ public interface StoreHost {
 
     SpaceLevel getSpaceLevel();
 
+    /** See {@link io.fenceq.store.Store#isWriterBehind}. */
+    boolean isWriterBehind(int group);
+
     DiskSpace getDiskSpace();
 
     /** Describes what remains if this replica of {@code group} waits because no majority is intact, or returns null. */

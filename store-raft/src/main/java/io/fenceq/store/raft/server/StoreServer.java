@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,6 +104,10 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                 groups.stream().map(GroupReplica::getLeaderTerm).toList(),
                 spaceLevel.isLow(),
                 spaceLevel == SpaceLevel.CRITICAL,
+                IntStream.range(0, groups.size())
+                        .filter(group -> groups.get(group).log().isLeader() && host.isWriterBehind(group))
+                        .boxed()
+                        .toList(),
                 host.isRecoveryLocked(),
                 host.getReplicas(),
                 host.getPreferredGroups(),

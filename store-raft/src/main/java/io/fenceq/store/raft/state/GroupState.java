@@ -145,6 +145,10 @@ final class GroupState implements AutoCloseable {
         return Math.max(appliedIndex, consistentIndex);
     }
 
+    boolean isWriterBehind() {
+        return queue.isWriterBehind();
+    }
+
     boolean canApplyWithoutWaiting() {
         return queue.hasSpareBuffer();
     }

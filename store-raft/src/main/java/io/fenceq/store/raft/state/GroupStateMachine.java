@@ -88,6 +88,12 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
         return open == null ? 0 : open.getTableFileBytes();
     }
 
+    /** Returns whether rows arrive faster than the disk takes them. Any thread may call it, and never waits. */
+    public boolean isWriterBehind() {
+        GroupState open = state;
+        return open != null && open.isWriterBehind();
+    }
+
     /** Any thread may call it. Throws {@link IllegalStateException} during a restore. */
     public SnapshotExports getExports() {
         return getState().getExports();

@@ -1,10 +1,12 @@
 package io.fenceq.store.raft.state;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.raft.consensus.StatePosition;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,9 +32,19 @@ import org.rocksdb.RocksDBException;
  * #WRITE_DELAY}, or earlier if its buffer is needed again, and omits each mutation that a later one has replaced by then.
  * A row that lives for less than that time therefore never reaches the database. See {@link Metadata} for what this
  * means after a restart.
+ *
+ * <p>The writer thread prepares up to {@link #MAX_SPARE_BUFFER_COUNT} empty buffers. When it falls behind, the last one lets the
+ * apply thread continue while brokers hold back the enqueues into backlogs; see {@link #isWriterBehind}.
  */
 final class WriteBehindQueue {
     private static final Duration WRITE_DELAY = Duration.ofSeconds(3);
+    private static final int MAX_SPARE_BUFFER_COUNT = 2;
+
+    // Without a spare buffer, the writer thread counts as behind below the first of these free fractions of the active
+    // one. Entries are
+    // delayed only below the second, which leaves room for the enqueues that were admitted before the brokers knew.
+    private static final double BEHIND_FREE_FRACTION = 0.875;
+    private static final double PACED_FREE_FRACTION = 0.625;
 
     private final StorageResources resources;
     private final BackgroundTasks tasks;
@@ -49,14 +61,21 @@ final class WriteBehindQueue {
 
     private volatile Horizon horizon;
 
-    /** Only the writer thread uses it. */
+    /** The latest spare buffer that was late. */
+    private volatile CompletableFuture<?> lateBuffer = CompletableFuture.completedFuture(true);
+
+    // Only the writer thread uses these fields.
     private long consistentIndex;
+    private int bufferCount = 2;
 
     // Only the apply thread uses these fields.
     private final ApplyPacer pacer = new ApplyPacer();
+    /** The spare buffers after {@link #nextBuffer}. */
+    private final Queue<CompletableFuture<MutationBuffer>> laterBuffers = new ArrayDeque<>();
+
+    private CompletableFuture<MutationBuffer> nextBuffer;
     private MutationBuffer activeBuffer;
     private int queuedMutationCount;
-    private CompletableFuture<MutationBuffer> spareBuffer;
 
     /** The last finished entry with mutations, and the position after them. */
     private record Horizon(long entryIndex, long endPosition) {}
@@ -89,7 +108,7 @@ final class WriteBehindQueue {
         this.consistentIndex = consistentIndex;
         horizon = new Horizon(0, 0);
         activeBuffer = resources.takeBuffer();
-        spareBuffer = CompletableFuture.completedFuture(resources.takeBuffer());
+        nextBuffer = CompletableFuture.completedFuture(resources.takeBuffer());
         readableBuffers = new AtomicReference<>(List.of(activeBuffer));
     }
 
@@ -129,7 +148,12 @@ final class WriteBehindQueue {
     }
 
     boolean hasSpareBuffer() {
-        return spareBuffer.isDone();
+        return nextBuffer.isDone();
+    }
+
+    /** Returns whether further writes at the present rate would have to wait for the disk. Any thread may call it. */
+    boolean isWriterBehind() {
+        return !lateBuffer.isDone();
     }
 
     boolean isActiveBufferFull() {
@@ -171,10 +195,12 @@ final class WriteBehindQueue {
     /** Call it after an entry that has not filled the active buffer. It waits only without a spare buffer. */
     void paceEntry() {
         if (hasSpareBuffer()) return;
+        double freeFraction = activeBuffer.getFreeFraction();
+        if (freeFraction < BEHIND_FREE_FRACTION) lateBuffer = nextBuffer;
         long startNanos = System.nanoTime();
-        long delayNanos = pacer.computeDelayNanos(activeBuffer.getFreeFraction(), startNanos);
+        long delayNanos = pacer.computeDelayNanos(Math.min(1, freeFraction / PACED_FREE_FRACTION), startNanos);
         if (delayNanos == 0) return;
-        spareBuffer
+        nextBuffer
                 .copy()
                 .completeOnTimeout(activeBuffer, delayNanos, TimeUnit.NANOSECONDS)
                 .join();
@@ -185,7 +211,8 @@ final class WriteBehindQueue {
     void switchBuffers() {
         long endPosition = activeBuffer.getEndPosition();
         long startNanos = System.nanoTime();
-        MutationBuffer buffer = spareBuffer.join();
+        lateBuffer = nextBuffer;
+        MutationBuffer buffer = nextBuffer.join();
         stallNanos.add(System.nanoTime() - startNanos);
         pacer.startBuffer(System.nanoTime());
         buffer.setFirstPosition(endPosition);
@@ -193,14 +220,20 @@ final class WriteBehindQueue {
         queuedMutationCount = 0;
         updateReadableBuffers(buffers -> prependBuffer(buffer, buffers));
         Horizon currentHorizon = horizon;
-        spareBuffer = tasks.callTask(writerThread, () -> prepareSpareBuffer(currentHorizon));
+        // Beside the active buffer, at least one stays unwritten, so that its short-lived rows are omitted.
+        int spareCount = Math.min(MAX_SPARE_BUFFER_COUNT, resources.getMaxBufferCount() - 2);
+        while (laterBuffers.size() < spareCount)
+            laterBuffers.add(tasks.callTask(writerThread, () -> prepareSpareBuffer(currentHorizon)));
+        nextBuffer = laterBuffers.remove();
     }
 
     /** Lets the group's next state use the buffers. No thread may use this queue during or after the call. */
     void returnBuffers() {
         // After a failed switch, the spare buffer is also the active one.
         Set<MutationBuffer> buffers = new HashSet<>(getReadableBuffers());
-        if (hasSpareBuffer() && !spareBuffer.isCompletedExceptionally()) buffers.add(spareBuffer.join());
+        for (CompletableFuture<MutationBuffer> spare : Iterables.concat(List.of(nextBuffer), laterBuffers)) {
+            if (spare.isDone() && !spare.isCompletedExceptionally()) buffers.add(spare.join());
+        }
         buffers.forEach(resources::returnBuffer);
     }
 
@@ -208,8 +241,11 @@ final class WriteBehindQueue {
     private MutationBuffer prepareSpareBuffer(Horizon currentHorizon) throws RocksDBException, IOException {
         List<MutationBuffer> current = getReadableBuffers();
         MutationBuffer oldest = current.get(current.size() - 1);
-        while (hasQueuedRange(oldest)) {
-            if (current.size() < resources.getMaxBufferCount()) return resources.takeBuffer();
+        while (current.size() == 1 || hasQueuedRange(oldest)) {
+            if (bufferCount < resources.getMaxBufferCount()) {
+                bufferCount++;
+                return resources.takeBuffer();
+            }
             writeOldestRange(currentHorizon);
         }
         updateReadableBuffers(buffers -> buffers.subList(0, buffers.size() - 1));

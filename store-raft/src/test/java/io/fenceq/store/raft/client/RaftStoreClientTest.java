@@ -252,6 +252,15 @@ class RaftStoreClientTest {
     }
 
     @Test
+    void reportsWhileTheWriterOfTheLeaderIsBehind() throws Exception {
+        BlockingStore store = startCluster(WriteTimeouts.NONE);
+        for (Boolean isBehind : List.of(true, false)) {
+            nodes.get(0).isWriterBehind = isBehind;
+            retryUntil(() -> store.callOnStoreThread(client -> client.isWriterBehind(0)), isBehind::equals);
+        }
+    }
+
+    @Test
     void servesWritesWhileASlowReadIsBlocked() throws Exception {
         BlockingStore store = startCluster(WriteTimeouts.NONE);
         CompletableFuture<Void> blocked = new CompletableFuture<>();

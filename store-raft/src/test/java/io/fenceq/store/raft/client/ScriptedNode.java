@@ -45,6 +45,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     final AtomicInteger overloadedProposalCount = new AtomicInteger();
     volatile List<Endpoint> replicas;
     volatile boolean isOverloaded;
+    volatile boolean isWriterBehind;
     volatile SpaceLevel spaceLevel = SpaceLevel.SUFFICIENT;
     volatile Runnable beforeRead = () -> {};
     volatile Runnable beforeApply = () -> {};
@@ -254,6 +255,11 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     @Override
     public DiskSpace getDiskSpace() {
         return new DiskSpace(1, 2);
+    }
+
+    @Override
+    public boolean isWriterBehind(int group) {
+        return isWriterBehind;
     }
 
     @Override

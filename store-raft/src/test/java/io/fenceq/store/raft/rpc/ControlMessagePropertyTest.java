@@ -35,6 +35,7 @@ class ControlMessagePropertyTest {
                         List.of(1L, 2L),
                         true,
                         true,
+                        List.of(0),
                         false,
                         List.of(new Endpoint("store-0", "127.0.0.1:3")),
                         List.of(1),

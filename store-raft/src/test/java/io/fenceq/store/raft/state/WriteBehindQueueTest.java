@@ -16,10 +16,12 @@ import io.fenceq.store.raft.consensus.StatePosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,36 @@ final class WriteBehindQueueTest {
             assertFalse(queue.isActiveBufferFull());
             assertTrue(statistics.get("apply_stall_millis_total") > 0);
         }
+    }
+
+    @Test
+    void reportsALateWriterWhileMostOfTheLastBufferIsFree() throws Exception {
+        try (var resources = new StorageResources(SMALL_BUDGET_BYTES, 1, directory);
+                RowDatabase database = new StateDirectory(directory.resolve("state")).openDatabase(resources)) {
+            Queue<Runnable> writerTasks = new ArrayDeque<>();
+            WriteBehindQueue queue = createQueue(database, resources, writerTasks::add);
+            queue.switchBuffers();
+            while (!writerTasks.isEmpty()) writerTasks.remove().run();
+
+            // The writer thread may take as long as one buffer lasts.
+            queue.switchBuffers();
+            appendQuarterOfBuffer(queue, resources);
+            assertFalse(queue.isWriterBehind());
+
+            queue.switchBuffers();
+            appendQuarterOfBuffer(queue, resources);
+            assertTrue(queue.isWriterBehind());
+
+            writerTasks.remove().run();
+            assertFalse(queue.isWriterBehind());
+        }
+    }
+
+    private static void appendQuarterOfBuffer(WriteBehindQueue queue, StorageResources resources) {
+        Mutations.Builder mutations = new Mutations.Builder();
+        mutations.put(createKey(1), new byte[resources.getBufferBytes() / 4], NEVER_EXPIRES);
+        queue.appendMutations(SHARD, mutations.build());
+        queue.paceEntry();
     }
 
     private static WriteBehindQueue createQueue(

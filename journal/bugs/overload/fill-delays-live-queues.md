@@ -1,0 +1,28 @@
+# A backlog's fill delayed live queues
+
+Found by an independent tester (a model) with `bench backlog`: while 5 million tasks of 1 to 4 KiB were enqueued at 30,000/s, the p99 of other queues was over a second.
+
+**Causes.**
+
+1. The fill was regular work until its first refusal, so it could raise the commit latency to the total window's target.
+2. Its rows reach RocksDB 3 s after their commit. By the time that [the pacer](write-stall-during-fill.md) delayed the apply thread, the enqueues had long been admitted, and admission control took the delay for a slower store.
+3. All buffers but one were full by design, to omit short-lived rows. One slow write of RocksDB therefore reached the apply thread at once.
+
+**Fix.**
+
+1. `ReadyTasks.hasBacklog` also holds without fairness keys, if the ready tasks would last for 5 s. A plain count would also demote a busy queue that is catching up after a stall.
+2. A leader reports `isWriterBehind` in its state, which it pushes within 50 ms. `WorkScheduler` suspends the flows behind backlogs meanwhile. The signal is the state of the next buffer, not of RocksDB's memtables:
+   those continue to receive rows for 3 s after the enqueues have stopped.
+3. A group prepares two spare buffers of its six. The writer thus has work while the fill is suspended, and a fill loses no throughput to the signal.
+
+**Wrong guess: that suspending the flows would suffice.** At each resumption all of their enqueues had waited for over 0.5 s, and passed the bulk window in a burst. The model's live p99 was 41 ms instead of 23, against 9.5 ms without a fill.
+
+**Wrong guess: that the bulk window costs a fill nothing without live queues.** With round trips of 3 to 25 ms the model's fill got 82% of the store's capacity, so that window now applies only beside regular work.
+
+MEASUREMENTS
+
+**Cost.** A fill beside live queues is slower. Rows stay in the buffers for one buffer's time less, so a few more reach RocksDB. `NodeState` has a further field.
+
+**What remains.** Only ready tasks count as a backlog, and only the leader's disk is watched. PostgreSQL gives no such signal.
+
+**Tests.** `BacklogFillTest`, `WriteBehindQueueTest.reportsALateWriterWhileMostOfTheLastBufferIsFree` and `RaftStoreClientTest.reportsWhileTheWriterOfTheLeaderIsBehind`.

@@ -19,6 +19,8 @@ Found by an independent tester (a model) with `bench backlog`: while 5 million t
 
 **Wrong guess: that the bulk window costs a fill nothing without live queues.** With round trips of 3 to 25 ms the model's fill got 82% of the store's capacity, so that window now applies only beside regular work.
 
+**A related bug,** which the simulation found on seed 56: an enqueue with a timeout of 63 ms yielded behind a fairness key's backlog until it was refused. A flow now yields only while all of its callers wait for at least 1 s.
+
 MEASUREMENTS
 
 **Cost.** A fill beside live queues is slower. Rows stay in the buffers for one buffer's time less, so a few more reach RocksDB. `NodeState` has a further field.

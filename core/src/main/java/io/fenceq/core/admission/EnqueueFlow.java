@@ -38,6 +38,9 @@ final class EnqueueFlow extends Flow {
     private final WaitingEnqueues enqueues = new WaitingEnqueues();
     private int waitingCost;
 
+    /** The waiting enqueues whose callers could time out while they yield. */
+    private int shortTimeoutCount;
+
     // Copies from the first enqueue, so that a check of the flow reads no other object.
     private long firstArrivalNanos;
     private long firstTimeoutNanos;
@@ -84,7 +87,11 @@ final class EnqueueFlow extends Flow {
     }
 
     boolean hasYieldedLongEnough(long nowNanos) {
-        return nowNanos - firstArrivalNanos >= MAX_YIELD_NANOS;
+        return shortTimeoutCount > 0 || nowNanos - firstArrivalNanos >= MAX_YIELD_NANOS;
+    }
+
+    private boolean hasShortTimeout(Enqueue enqueue) {
+        return isBehindBacklog && Enqueues.getTimeoutNanos(enqueue.call.timeoutMillis) < 2 * MAX_YIELD_NANOS;
     }
 
     boolean mayPrecede(Enqueue enqueue) {
@@ -107,12 +114,14 @@ final class EnqueueFlow extends Flow {
         if (isEmpty()) setFirst(enqueue);
         enqueues.add(enqueue);
         waitingCost += enqueue.cost;
+        if (hasShortTimeout(enqueue)) shortTimeoutCount++;
         hasLargeTasks = enqueue.hasLargeTasks();
     }
 
     Enqueue removeFirst() {
         Enqueue enqueue = enqueues.removeFirst();
         waitingCost -= enqueue.cost;
+        if (hasShortTimeout(enqueue)) shortTimeoutCount--;
         if (!isEmpty()) setFirst(getFirst());
         return enqueue;
     }

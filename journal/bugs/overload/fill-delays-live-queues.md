@@ -21,8 +21,6 @@ Found by an independent tester (a model) with `bench backlog`: while 5 million t
 
 **A related bug,** which the simulation found on seed 56: an enqueue with a timeout of 63 ms yielded behind a fairness key's backlog until it was refused. A flow now yields only while all of its callers wait for at least 1 s.
 
-MEASUREMENTS
-
 **Cost.** A fill beside live queues is slower. Rows stay in the buffers for one buffer's time less, so a few more reach RocksDB. `NodeState` has a further field.
 
 **What remains.** Only ready tasks count as a backlog, and only the leader's disk is watched. PostgreSQL gives no such signal.

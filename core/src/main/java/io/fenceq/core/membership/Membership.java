@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
     private static final long HEARTBEAT_INTERVAL_NANOS = 200 * MILLISECOND;
     private static final long MAX_VIEW_AGE_NANOS = 1_500 * MILLISECOND;
+    /** A thread whose heartbeat is this late lacks CPU time. That shows before the broker has any shard. */
+    private static final long LATE_HEARTBEAT_NANOS = 100 * MILLISECOND;
+
+    private static final long LAG_PERIOD_NANOS = 1_500 * MILLISECOND;
     private static final int MAX_REPORTED_PEERS = 32;
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
@@ -69,6 +73,8 @@ public final class Membership {
     private Placement placement = Placement.EMPTY;
     private Set<OwnerThread> linkTargets = Set.of();
     private long freshUntilNanos;
+    private long heartbeatDueNanos = Long.MAX_VALUE;
+    private long lagEndNanos;
     private String ownSlowReason = "";
     private boolean isReplaced;
 
@@ -165,6 +171,11 @@ public final class Membership {
         return owners.isAnySaturated();
     }
 
+    /** Returns whether this thread has recently sent a heartbeat late. */
+    boolean isLagging() {
+        return context.getNanos() < lagEndNanos || context.getNanos() - LATE_HEARTBEAT_NANOS >= heartbeatDueNanos;
+    }
+
     boolean hasReachedAllStoreGroups() {
         return store.hasReachedAllGroups();
     }
@@ -258,12 +269,16 @@ public final class Membership {
     }
 
     private void sendHeartbeat() {
+        if (context.getNanos() - LATE_HEARTBEAT_NANOS >= heartbeatDueNanos)
+            lagEndNanos = context.getNanos() + LAG_PERIOD_NANOS;
         // Without heartbeats this broker leaves the view, and others take over the stalled owner's shards.
         if (!owners.isAnyStalled()) refreshView();
         // The replicas' statuses also change while the store does not answer.
         publishSnapshot();
-        heartbeatTimer.scheduleWithin(HEARTBEAT_INTERVAL_NANOS
-                * MembershipView.getHeartbeatFactor(view.members().size()));
+        long intervalNanos = HEARTBEAT_INTERVAL_NANOS
+                * MembershipView.getHeartbeatFactor(view.members().size());
+        heartbeatDueNanos = context.getNanos() + intervalNanos;
+        heartbeatTimer.scheduleWithin(intervalNanos);
     }
 
     private void refreshView() {

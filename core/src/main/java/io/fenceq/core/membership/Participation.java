@@ -26,11 +26,11 @@ final class Participation {
     /** A step waits this long for the shards of the previous one, so a cold broker joins more slowly. */
     private static final long MAX_JOIN_STEP_INTERVAL_NANOS = 2_000 * MILLISECOND;
 
-    /** The total time for which a join waits while this broker is saturated. It bounds the time until readiness in an overload. */
-    static final long MAX_SATURATED_JOIN_TIME_NANOS = 30_000 * MILLISECOND;
+    /** The total time for which a join waits while this broker is saturated or lagging. It bounds the time until readiness in an overload. */
+    static final long MAX_JOIN_DELAY_NANOS = 30_000 * MILLISECOND;
 
     /** A shorter saturation may be the backlog of the last step's shards. */
-    private static final int SATURATED_CHECKS_PER_RETURNED_STEP = 4;
+    private static final int DELAYED_CHECKS_PER_RETURNED_STEP = 4;
 
     private static final long STOP_STEP_INTERVAL_NANOS = 100 * MILLISECOND;
 
@@ -52,8 +52,8 @@ final class Participation {
     private long standbyDeadlineNanos;
     private long storeGroupDeadlineNanos;
     private long joinStepDeadlineNanos;
-    private long saturatedJoinNanos;
-    private int saturatedCheckCount;
+    private long joinDelayNanos;
+    private int delayedCheckCount;
     private long requestCountAtLastStep;
     private int withheldStepCount = Placement.STEP_COUNT;
 
@@ -98,7 +98,11 @@ final class Participation {
     /** Takes the shards back in steps, as at a start, so that a broker that is still slow shows it with few of them. */
     void startRejoining() {
         if (phase != Phase.ACTIVE) return;
+        phase = Phase.JOINING;
         withheldStepCount = Placement.STEP_COUNT;
+        joinStepDeadlineNanos = 0;
+        // The caller ends the drain, which would give this broker all shards while the first step is delayed.
+        if (isJoinBehind()) membership.publishWithheldSteps(withheldStepCount);
         takeStep();
     }
 
@@ -120,16 +124,14 @@ final class Participation {
     }
 
     private void takeStep() {
+        if (isJoinBehind()) {
+            delayJoin();
+            return;
+        }
         if (isAwaitingConnections() || isAwaitingShards()) {
             stepTimer.scheduleWithin(PEER_CHECK_INTERVAL_NANOS);
             return;
         }
-        if (phase == Phase.JOINING && saturatedJoinNanos < MAX_SATURATED_JOIN_TIME_NANOS && membership.isSaturated()) {
-            waitWhileSaturated();
-            return;
-        }
-        saturatedCheckCount = 0;
-        if (phase != Phase.JOINING) saturatedJoinNanos = 0;
         int stepCount = computeStepsPerInterval();
         if (phase == Phase.STOPPING) {
             // The published loads are up to a second old.
@@ -140,18 +142,28 @@ final class Participation {
         } else {
             withheldStepCount = Math.max(0, withheldStepCount - stepCount);
             phase = withheldStepCount == 0 ? Phase.ACTIVE : Phase.JOINING;
+            delayedCheckCount = 0;
+            if (phase == Phase.ACTIVE) joinDelayNanos = 0;
             joinStepDeadlineNanos = context.getNanos() + MAX_JOIN_STEP_INTERVAL_NANOS;
             if (withheldStepCount > 0) stepTimer.scheduleWithin(JOIN_STEP_INTERVAL_NANOS);
         }
         membership.publishWithheldSteps(withheldStepCount);
     }
 
+    /** Beside a saturated peer, even a lagging broker is a relief. */
+    private boolean isJoinBehind() {
+        return phase != Phase.STOPPING
+                && joinDelayNanos < MAX_JOIN_DELAY_NANOS
+                && hasBusyPeers()
+                && (membership.isSaturated() || (membership.isLagging() && canOthersTakeShards()));
+    }
+
     /** Waiting alone would let the backlog grow, so a step is returned unless another broker is saturated too. */
-    private void waitWhileSaturated() {
-        saturatedJoinNanos += JOIN_STEP_INTERVAL_NANOS;
+    private void delayJoin() {
+        joinDelayNanos += JOIN_STEP_INTERVAL_NANOS;
         stepTimer.scheduleWithin(JOIN_STEP_INTERVAL_NANOS);
-        if (++saturatedCheckCount % SATURATED_CHECKS_PER_RETURNED_STEP != 0 || !canOthersTakeShards()) return;
-        withheldStepCount = Math.min(Placement.STEP_COUNT - 1, withheldStepCount + 1);
+        if (++delayedCheckCount % DELAYED_CHECKS_PER_RETURNED_STEP != 0 || !canOthersTakeShards()) return;
+        withheldStepCount = Math.min(Placement.STEP_COUNT, withheldStepCount + computeStepsPerInterval());
         membership.publishWithheldSteps(withheldStepCount);
     }
 
@@ -161,13 +173,16 @@ final class Participation {
                         && peer.state().getIsSaturated());
     }
 
-    private int computeStepsPerInterval() {
+    private boolean hasBusyPeers() {
         var candidates = membership.getPlacement().candidates;
-        boolean isBusy = candidates.stream().anyMatch(peer -> peer.state().getThreadLoadsCount() > 0);
-        boolean hasOtherCandidate =
-                candidates.stream().anyMatch(peer -> peer.getIncarnation() != membership.getIncarnation());
-        return isBusy && hasOtherCandidate
-                ? Math.max(1, Placement.STEP_COUNT * candidates.size() / SHARD_SHARES_PER_STEP)
+        return candidates.stream().anyMatch(peer -> peer.state().getThreadLoadsCount() > 0)
+                && candidates.stream().anyMatch(peer -> peer.getIncarnation() != membership.getIncarnation());
+    }
+
+    private int computeStepsPerInterval() {
+        int candidateCount = membership.getPlacement().candidates.size();
+        return hasBusyPeers()
+                ? Math.max(1, Placement.STEP_COUNT * candidateCount / SHARD_SHARES_PER_STEP)
                 : Placement.STEP_COUNT;
     }
 }

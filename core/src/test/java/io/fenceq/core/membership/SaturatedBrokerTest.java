@@ -49,10 +49,27 @@ class SaturatedBrokerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
+    void returnsItsShardsAndTakesNoneWhileItsThreadLags(int seed) {
+        startCluster(seed, 90_000, 90_000);
+        Broker joining = addBroker(seed, 90_000);
+        runSeconds(1);
+        assertFalse(joining.listShards().isEmpty());
+
+        joining.stepsPerIteration = 8;
+        runSeconds(15);
+        assertEquals(List.of(), joining.listShards());
+
+        joining.stepsPerIteration = 1;
+        runSeconds(8);
+        assertTrue(joining.membership.isActive());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
     void finishesItsJoinInALastingOverload(int seed) {
         startCluster(seed, 30_000, 30_000);
         Broker joining = addBroker(seed, 1_000);
-        runSeconds((int) (Participation.MAX_SATURATED_JOIN_TIME_NANOS / MILLISECOND / 1_000) + 7);
+        runSeconds((int) (Participation.MAX_JOIN_DELAY_NANOS / MILLISECOND / 1_000) + 7);
         assertTrue(joining.membership.isActive());
     }
 
@@ -100,7 +117,7 @@ class SaturatedBrokerTest {
             clock.advanceNanos(STEP_MILLIS * MILLISECOND);
             for (Broker broker : brokers) {
                 while (!storeCallbacks.isEmpty()) storeCallbacks.remove().run();
-                broker.context.timers.runDueTimers();
+                if (step % broker.stepsPerIteration == 0) broker.context.timers.runDueTimers();
                 broker.serveRequests();
             }
         }
@@ -111,6 +128,9 @@ class SaturatedBrokerTest {
         final Membership membership;
         /** In requests per second. */
         double capacity;
+
+        /** Above 1, the broker's thread lacks CPU time. */
+        int stepsPerIteration = 1;
 
         double backlog;
         double maxWaitSeconds;

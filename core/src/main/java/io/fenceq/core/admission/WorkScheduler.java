@@ -118,6 +118,15 @@ public final class WorkScheduler {
 
     /** Passes {@code call} to {@code target}, now or later, or refuses it. See {@link WaitingEnqueues} for the order within a queue. */
     public void submitEnqueue(ShardCall call, EnqueueTarget target) {
+        submitEnqueue(call, target, /* wasHeld= */ false);
+    }
+
+    /** For an enqueue that has waited for its shard to open. It has passed a limit on memory there, so it needs no waiting capacity. */
+    public void submitHeldEnqueue(ShardCall call, EnqueueTarget target) {
+        submitEnqueue(call, target, /* wasHeld= */ true);
+    }
+
+    private void submitEnqueue(ShardCall call, EnqueueTarget target, boolean wasHeld) {
         long nowNanos = context.getNanos();
         var enqueue = new Enqueue(call, target, nowNanos);
         long queueId = call.getFirstQueueId();
@@ -142,7 +151,7 @@ public final class WorkScheduler {
             floodDetector.recordSample(enqueue.cost);
         }
         if (call.isOverGatewayShare) recordRefusal(flow);
-        if (!owner.hasWaitingCapacity(isAmongLongest(flow))) {
+        if (!wasHeld && !owner.hasWaitingCapacity(isAmongLongest(flow))) {
             refuseEnqueue(flow, enqueue);
             return;
         }

@@ -170,7 +170,7 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
             if (isOpen() && held.isEnqueue()) {
                 // Started at once, the held enqueues of all shards would exceed the admission window many times.
                 countCall(held, -1);
-                handleCall(held);
+                owner.admissionControl.getScheduler(id).submitHeldEnqueue(held, this);
             } else {
                 RequestOperations.startRequest(openedShard, held);
             }

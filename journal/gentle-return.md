@@ -9,9 +9,9 @@ The rule is now that a voluntary transfer advances only while its receiver keeps
 
 | Transfer | Before | Now | Cost |
 |---|---|---|---|
-| A broker's join | A step every 300 ms, or after at most 2 s of loading | No step while the broker is saturated, and one step back every 1.2 s | A join into an overload takes up to 30 s longer |
+| A broker's join | A step every 300 ms, or after at most 2 s of loading | No step while the broker is saturated or its heartbeat timer is 100 ms late, and one step back every 1.2 s | A join into an overload takes up to 30 s longer |
 | Balancing | By requests received | A saturated broker is no target, and gives an eighth of its load to one that is not | No transfer to that broker for 60 s |
-| Held enqueues | All started when their shard opened | They pass admission | |
+| Held enqueues | All started when their shard opened | They pass admission, but its limit on waiting work refuses none | |
 | A replica's catch-up | As fast as a window of 16 MiB allowed | 1.5 times the log's rate, and at least 96 MB/s per node | Under a heavy load, the third copy is missing for three times the outage |
 | Leadership | To a replica that had stored the log, and was up to 10 s behind in applying it | It must also apply within 0.4 s | |
 
@@ -25,6 +25,8 @@ Requests are delayed, and not responses, because a delayed acknowledgment could 
 
 - **Only pausing the join.** The broker stayed one step above its capacity, so its backlog kept growing. In `SaturatedBrokerTest`, with a broker at a fifth of its speed for 20 s, the longest wait was 4.3 to 7.8 s
   on five seeds. With steps back it is under 1 s.
+- **Admission as the only sign.** On real processes, a cold broker that shared one CPU with its catching-up replica needed 7 s to open its first shards. It had no enqueues yet, so it did not count as saturated.
+  A late heartbeat timer shows that earlier.
 - **Making a join wait for the survivors too.** Each step relieves them, so that would prolong their overload. They only stop a step back.
 - **Withholding steps for any saturated broker.** Those shards go to all others by hash, also to saturated ones, and the broker would not be ready.
 - **Counting a saturated broker's capacity as smaller.** A single hot shard would then travel from broker to broker, and saturate each.

@@ -31,8 +31,10 @@ An announcement has the mean wait of the owner's recent turns, which for standin
 | Every second pull goes to an owner whose mean exceeds the next owner's by a quarter and 10 ms | An owner with many backlogs, and one with a slow worker, got their shares. **Two tests of limited queues failed:** an owner that has leased nothing announced no wait, and so lost pulls. A shared limit's queue fell from 3 leases to 1. |
 | A partition without a permit keeps its position, and the announcement covers the wait of the next partition too | Those tests passed again. A queue with 2 permits for 6 partitions now keeps up as well. |
 | No margin between owners that cost the same number of hops | Three brokers with 9, 9 and 6 partitions got 58, 55 and 37 of 150 leases, instead of 67, 49 and 34. |
+| The wait for a turn and the age of the tasks are announced separately | With one number for both, `NoStarvedQueue` failed 2 of 1,000 seeds, and now none: batches of equal age stay equally old however they are served, so a gateway kept giving seven pulls in eight to its own broker. |
 
 **Wrong guess:** that the time since a gateway's last pull could stand for the wait. Another broker's owner is mostly served by its own workers, so it would always look neglected, and half of all pulls would cross brokers.
 That was rejected by reasoning.
 
 The credits that wait for a [missed turn](../docs/dispatch.md#missed-turns) remain. A position does not help if the permit expires before the next credit arrives.
+With one held credit per pull, two rate-limited queues each got only 1 of 16 tasks of a worker that polls for 8, so a pull now keeps a credit for each.

@@ -98,6 +98,13 @@ class RateLimitStarvationScenarioTest {
         runBusyWorker(400, /* isStream= */ true);
     }
 
+    @Test
+    void keepsUpWithItsTurnsInEveryQueueOfASharedLimit() {
+        isLagAllowed = false;
+
+        KnownIssue.expectFailure("is behind its turns", () -> servesEveryQueueOfASharedLimit(1, /* isStream= */ true));
+    }
+
     @ParameterizedTest(name = "handlerMillis={0}")
     @ValueSource(ints = {15_000, 320_000})
     void servesEveryQueueOfRarePolls(int handlerMillis) {

@@ -77,6 +77,10 @@ final class Announcer {
     private boolean isAwaitingPermit;
     private long congestionEndNanos = Long.MIN_VALUE;
     private boolean hasNewSubscriber;
+
+    /** False only if no subscriber has an announcement and no timer is scheduled, as is usual with prefetched credits. */
+    private boolean needsRetraction;
+
     private int priority;
 
     Announcer(Dispatcher dispatcher, Subscription subscription) {
@@ -143,12 +147,13 @@ final class Announcer {
         if (subscription.findReadySelector() == null) waitStartNanos = NOT_WAITING;
         else if (waitStartNanos == NOT_WAITING) waitStartNanos = context.getNanos();
         if (subscription.lacksCredits()) {
+            needsRetraction = true;
             int taskCount = subscription.estimateReadyTasks();
             updatePriority(taskCount);
             while (!unannouncedLocal.isEmpty())
                 announceTasks(unannouncedLocal.iterator().next(), taskCount);
             if (!unannounced.isEmpty()) announceToOtherBrokers(taskCount);
-        } else {
+        } else if (needsRetraction) {
             // An outdated announcement would cost a credit's round trip, and delay the announcements behind it.
             retractAnnouncements(announcedLocal);
             retractAnnouncements(awaited);
@@ -156,6 +161,7 @@ final class Announcer {
             retractAnnouncements(toldOfSlowTasks);
             localTimer.cancel();
             timeoutTimer.cancel();
+            needsRetraction = announcedLocal.size() + awaited.size() + overdue.size() + toldOfSlowTasks.size() > 0;
         }
         for (Subscriber subscriber : pullingSubscribers) {
             if (getUnannounced(subscriber).contains(subscriber)) sendTaskCount(subscriber, 0);
@@ -274,6 +280,7 @@ final class Announcer {
 
     private void announceTasks(Subscriber subscriber, int taskCount) {
         getUnannounced(subscriber).remove(subscriber);
+        needsRetraction = true;
         toldOfSlowTasks.remove(subscriber);
         (subscriber.isLocal() ? announcedLocal : awaited).add(subscriber);
         subscriber.announcedNanos = context.getNanos();
@@ -316,8 +323,8 @@ final class Announcer {
                         .setSlowTasks(slowTasks)
                         .setPriority(priority)
                         .setHasLowerPriorities(subscription.priorityTurns.hasLowerPriorities(priority))
-                        .setMeanWaitMillis(subscription.priorityTurns.estimateWaitMillis(priority, false))
-                        .setLowerMeanWaitMillis(subscription.priorityTurns.estimateWaitMillis(priority, true))
+                        .setWaits(subscription.priorityTurns.describeWaits(priority, false))
+                        .setLowerWaits(subscription.priorityTurns.describeWaits(priority, true))
                         .setAsksForCongestion(taskCount > 0 && needsCongestionReport())
                         .setHasLocalSubscriber(subscriber.subscription.prefetcher.hasLocalSubscriber()));
     }

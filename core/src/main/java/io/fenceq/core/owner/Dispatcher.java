@@ -308,7 +308,8 @@ final class Dispatcher {
         boolean isUsed = serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull);
         if (isUsed) {
             priorityTurns.recordLease(turn);
-            missedTurns.removePartition(partition);
+            if (wasOwed) missedTurns.endTurn(partition);
+            else missedTurns.removePartition(partition);
         }
         // A turn that is owed becomes a lease later, outside the share. The gateway has counted the turns that it
         // decided.

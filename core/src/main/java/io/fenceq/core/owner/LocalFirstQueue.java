@@ -2,14 +2,13 @@ package io.fenceq.core.owner;
 
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 /** A set of subscriptions, oldest first, in which those that had a local subscriber when added precede the others. */
 final class LocalFirstQueue implements Iterable<Subscription> {
-    private final Set<Subscription> local = new LinkedHashSet<>(2);
-    private final Set<Subscription> remote = new LinkedHashSet<>(2);
+    private final ObjectLinkedOpenHashSet<Subscription> local = new ObjectLinkedOpenHashSet<>(2);
+    private final ObjectLinkedOpenHashSet<Subscription> remote = new ObjectLinkedOpenHashSet<>(2);
 
     void add(Subscription subscription) {
         (subscription.prefetcher.hasLocalSubscriber() ? local : remote).add(subscription);
@@ -29,7 +28,7 @@ final class LocalFirstQueue implements Iterable<Subscription> {
     }
 
     Subscription getFirst() {
-        return (local.isEmpty() ? remote : local).iterator().next();
+        return (local.isEmpty() ? remote : local).first();
     }
 
     @Override

@@ -125,7 +125,9 @@ final class MissedTurns {
         Subscription subscription = pull.subscriber.subscription;
         SubscriptionTurns turns = subscription.missedTurns;
         if (turns.partitions.isEmpty() || turns.isRegularTurn || subscription.hasHeldPull()) return null;
-        if (!pull.hasOneCredit() && !(turns.holdsWholePull && !pull.hasTasks())) return null;
+        // The last credits of a pull cover the missed turns, and the regular ones between them.
+        if (!pull.hasFewCredits(2 * turns.partitions.size() - 1) && !(turns.holdsWholePull && !pull.hasTasks()))
+            return null;
         for (QueuePartition partition : turns.partitions) {
             if (!dispatcher.isSlow(partition) || pull.acceptsMissedSlowTurn()) return partition;
         }

@@ -49,8 +49,9 @@ final class PendingPull implements LeaseGrant {
         return !pull.getExcludesSlowGroups() && !pull.getDefersSlowGroups();
     }
 
-    boolean hasOneCredit() {
-        return unusedCredits == 1;
+    /** Returns whether at most {@code maxCredits} are unused, and no more than one or half of the pull. */
+    boolean hasFewCredits(int maxCredits) {
+        return unusedCredits <= Math.min(maxCredits, Math.max(1, pull.getCredits() / 2));
     }
 
     boolean hasReservedCredits() {

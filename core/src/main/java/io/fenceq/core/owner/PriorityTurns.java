@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import io.fenceq.core.common.PriorityShare;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.owner.TurnOrder.Choice;
+import io.fenceq.core.proto.Announcement.Waits;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.shard.partition.QueuePartition;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,9 @@ final class PriorityTurns {
     private static final class Share {
         boolean isAgeTurn;
 
-        /** A moving average of the results of {@link Selector#recordTurn}. */
+        // Moving averages over the leases.
         long meanWaitNanos;
+        long meanAgeNanos;
     }
 
     final PriorityShare share = new PriorityShare();
@@ -122,20 +124,24 @@ final class PriorityTurns {
     /** The partition of {@code turn} has leased a task. */
     void recordLease(Turn turn) {
         Selector selector = turn.level.selector;
-        long waitNanos = selector.recordTurn(turn.partition);
+        long ageNanos = selector.findAgeNanos(turn.partition);
+        long waitNanos = selector.recordTurn(turn.partition, ageNanos);
         if (dispatcher.isSlow(turn.partition)) return;
         levels.recordTurn(turn.level, selector.findMinReadyNanos(turn.choice));
         Share turnShare = getShare(turn.isLower);
         turnShare.meanWaitNanos += (waitNanos - turnShare.meanWaitNanos) / LEASES_PER_MEAN_WAIT;
+        turnShare.meanAgeNanos += (ageNanos - turnShare.meanAgeNanos) / LEASES_PER_MEAN_WAIT;
     }
 
-    /** Returns the mean wait of the recent turns of a share, or the wait so far of its next partition if that is longer. */
-    int estimateWaitMillis(int maxPriority, boolean isLower) {
+    Waits describeWaits(int maxPriority, boolean isLower) {
         Choice choice = isLower ? Choice.ofPrioritiesBelow(maxPriority) : Choice.ofPriority(maxPriority);
         Level level = levels.findNext(choice);
-        if (level == null) return 0;
+        if (level == null) return Waits.getDefaultInstance();
         long waitNanos = Math.max(getShare(isLower).meanWaitNanos, level.selector.findMaxWaitNanos(choice));
-        return Ints.saturatedCast(waitNanos / MILLISECOND);
+        return Waits.newBuilder()
+                .setTurnWaitMillis(Ints.saturatedCast(waitNanos / MILLISECOND))
+                .setTaskAgeMillis((int) (getShare(isLower).meanAgeNanos / MILLISECOND))
+                .build();
     }
 
     void recordMissedTurn(QueuePartition partition) {

@@ -10,9 +10,10 @@ import io.fenceq.core.owner.TurnOrder.Choice;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.TaskState;
-import java.util.LinkedHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,7 @@ final class Selector {
     private final Timers.Timer fanOutTimer;
     private final Timers.Timer loadTimer;
     /** The queues whose evicted partitions have dispatchable tasks. They are loaded round-robin. */
-    private final Set<EvictedQueue> evictedQueues = new LinkedHashSet<>(2);
+    private final Set<EvictedQueue> evictedQueues = new ObjectLinkedOpenHashSet<>(2);
 
     /** It may hold partitions that are no longer dispatchable, or whose priority has fallen. Loading ones are suspended. */
     private final TurnOrder<QueuePartition> readyPartitions;
@@ -61,18 +62,18 @@ final class Selector {
     private final long creationNanos;
 
     /** Partitions that have ready tasks, but await an index page. */
-    private final Set<QueuePartition> loadingPartitions = new LinkedHashSet<>(2);
+    private final Set<QueuePartition> loadingPartitions = new ObjectLinkedOpenHashSet<>(2);
 
     /** Partitions that were loaded for their turn. They stay in memory until they have handed out a task. */
-    private final Set<QueuePartition> retainedPartitions = new LinkedHashSet<>(2);
+    private final Set<QueuePartition> retainedPartitions = new ObjectLinkedOpenHashSet<>(2);
     // Each subscription is in one of these three sets. An active one has this selector in its
     // activeSelectors, and an idle one in its idleSelectors. An idle one has no credit; a credit holder may have some.
-    private final Set<Subscription> activeSubscriptions = new LinkedHashSet<>(2);
+    private final SortedSet<Subscription> activeSubscriptions = new ObjectLinkedOpenHashSet<>(2);
     private final LocalFirstQueue creditHolders = new LocalFirstQueue();
     private final LocalFirstQueue idleSubscriptions = new LocalFirstQueue();
 
     /** Subscriptions with a pull that ends once {@link #loadingPartitions} is empty. */
-    private final Set<Subscription> pageWaiters = new LinkedHashSet<>(2);
+    private final Set<Subscription> pageWaiters = new ObjectLinkedOpenHashSet<>(2);
 
     /** One partition that missed its turn, or that a request has reloaded. It stays in memory until its next turn. */
     private @Nullable QueuePartition deferredPartition;
@@ -124,6 +125,14 @@ final class Selector {
         if (findReadyPartition() != null) activate(subscription);
     }
 
+    /** Returns whether this selector and one active subscription have only each other. Deactivation would then save neither any work. */
+    boolean keepsSubscriptionActive() {
+        return activeSubscriptions.size() == 1
+                && creditHolders.isEmpty()
+                && idleSubscriptions.isEmpty()
+                && activeSubscriptions.first().selectors.size() == 1;
+    }
+
     void deactivate(Subscription subscription) {
         activeSubscriptions.remove(subscription);
         subscription.activeSelectors.remove(this);
@@ -159,7 +168,7 @@ final class Selector {
     }
 
     void releasePartition(QueuePartition partition) {
-        if (retainedPartitions.remove(partition)) dispatcher.retainedPartitionCount--;
+        if (!retainedPartitions.isEmpty() && retainedPartitions.remove(partition)) dispatcher.retainedPartitionCount--;
     }
 
     /** Every selector may retain one partition, even if others use the whole limit. */
@@ -244,16 +253,19 @@ final class Selector {
     }
 
     /**
-     * Moves {@code partition}, which has leased a task, behind the others. Returns the age of that task or, for a standing backlog,
-     * the partition's wait for this turn. A backlog that is older than this selector has had no workers, and counts as standing.
+     * Returns the age of the task that {@code partition} has just leased, or 0 if it gets no turns by age. A backlog that is older
+     * than this selector has had no workers, and counts as standing.
      */
-    long recordTurn(QueuePartition partition) {
+    long findAgeNanos(QueuePartition partition) {
         long ageNanos = partition.readyTasks.findLastLeasedAgeMillis() * MILLISECOND;
-        long readyNanos = dispatcher.context.getNanos() - ageNanos;
-        boolean hasAge = ageNanos >= MIN_AGE_NANOS && ageNanos <= MAX_AGE_NANOS && readyNanos >= creationNanos;
-        long waitNanos = getPartitions(dispatcher.isSlow(partition))
-                .recordTurn(partition, hasAge ? readyNanos : TurnOrder.NO_AGE);
-        return hasAge ? ageNanos : waitNanos;
+        long maxAgeNanos = Math.min(MAX_AGE_NANOS, dispatcher.context.getNanos() - creationNanos);
+        return ageNanos >= MIN_AGE_NANOS && ageNanos <= maxAgeNanos ? ageNanos : 0;
+    }
+
+    /** Moves {@code partition} behind the others, and returns its wait for this turn. {@code ageNanos} is from {@link #findAgeNanos}. */
+    long recordTurn(QueuePartition partition, long ageNanos) {
+        return getPartitions(dispatcher.isSlow(partition))
+                .recordTurn(partition, ageNanos > 0 ? dispatcher.context.getNanos() - ageNanos : TurnOrder.NO_AGE);
     }
 
     long findMaxWaitNanos(Choice choice) {
@@ -322,8 +334,8 @@ final class Selector {
     /** Activates the next subscriptions, or deactivates all if no task is left. */
     void updateSubscriptions() {
         if (findReadyPartition() == null) {
-            while (!activeSubscriptions.isEmpty())
-                deactivate(activeSubscriptions.iterator().next());
+            if (keepsSubscriptionActive()) dispatcher.markChanged(activeSubscriptions.first());
+            else while (!activeSubscriptions.isEmpty()) deactivate(activeSubscriptions.first());
             fanOutTimer.cancel();
             loadEvictedPartitions(LOADS_WITHOUT_READY_PARTITION);
             if (!evictedQueues.isEmpty()) loadTimer.scheduleWithin(LOAD_RETRY_DELAY_NANOS);
@@ -333,12 +345,14 @@ final class Selector {
         for (Subscription subscription : Iterables.limit(activeSubscriptions, MAX_VISITED_SUBSCRIPTIONS)) {
             dispatcher.markChanged(subscription);
         }
-        pageWaiters.forEach(this::activate);
-        pageWaiters.clear();
+        if (!pageWaiters.isEmpty()) {
+            pageWaiters.forEach(this::activate);
+            pageWaiters.clear();
+        }
         if (activateCreditHolder()) {
             // Its credits may not suffice, or may go to another selector.
             dispatcher.markChanged(this);
-        } else {
+        } else if (!idleSubscriptions.isEmpty()) {
             long taskCount = Math.max(estimateReadyTasks(), MAX_VISITED_SUBSCRIPTIONS);
             activateIdle(Math.min(taskCount - activeSubscriptions.size(), MAX_VISITED_SUBSCRIPTIONS));
         }
@@ -392,7 +406,7 @@ final class Selector {
     }
 
     private void stopLoading(QueuePartition partition) {
-        if (!loadingPartitions.remove(partition)) return;
+        if (loadingPartitions.isEmpty() || !loadingPartitions.remove(partition)) return;
         pageWaiters.forEach(dispatcher::markChanged);
     }
 }

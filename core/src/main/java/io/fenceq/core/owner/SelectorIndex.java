@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.common.primitives.Ints;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
@@ -38,6 +39,7 @@ final class SelectorIndex {
     private final Map<String, Selector> selectorsByName = new HashMap<>();
     private final Map<String, Selector> selectorsByPrefix = new HashMap<>();
     private final SortedMultiset<Integer> prefixLengths = TreeMultiset.create();
+    private int[] distinctPrefixLengths = {};
     /** In the order of their sequences. */
     private final Object2ObjectSortedMap<QueuePartition, Entry> entriesByPartition =
             new Object2ObjectLinkedOpenHashMap<>();
@@ -57,9 +59,9 @@ final class SelectorIndex {
 
     List<Selector> findSelectors(String queueName) {
         List<Selector> matches = new ArrayList<>(2);
-        Selector exact = selectorsByName.get(queueName);
+        Selector exact = selectorsByName.isEmpty() ? null : selectorsByName.get(queueName);
         if (exact != null) matches.add(exact);
-        for (int length : prefixLengths.elementSet()) {
+        for (int length : distinctPrefixLengths) {
             if (length > queueName.length()) break;
             Selector prefix = selectorsByPrefix.get(queueName.substring(0, length));
             if (prefix != null) matches.add(prefix);
@@ -146,7 +148,7 @@ final class SelectorIndex {
         if (selector != null) return selector;
         selector = selectorFactory.apply(text);
         getSelectorsByStem(text).put(Selectors.getStem(text), selector);
-        if (Selectors.isPrefix(text)) prefixLengths.add(text.length() - 1);
+        if (Selectors.isPrefix(text)) countPrefix(text, 1);
         for (Entry entry : findEntries(text)) {
             entry.selectors.add(selector);
             selector.markReady(entry.partition);
@@ -157,8 +159,13 @@ final class SelectorIndex {
 
     void removeSelector(Selector selector) {
         getSelectorsByStem(selector.text).remove(Selectors.getStem(selector.text));
-        if (Selectors.isPrefix(selector.text)) prefixLengths.remove(selector.text.length() - 1);
+        if (Selectors.isPrefix(selector.text)) countPrefix(selector.text, -1);
         for (Entry entry : findEntries(selector.text)) entry.selectors.remove(selector);
+    }
+
+    private void countPrefix(String text, int delta) {
+        prefixLengths.setCount(text.length() - 1, prefixLengths.count(text.length() - 1) + delta);
+        distinctPrefixLengths = Ints.toArray(prefixLengths.elementSet());
     }
 
     private Collection<Entry> findEntries(String text) {

@@ -172,6 +172,7 @@ final class Subscription {
         while (!activeSelectors.isEmpty()) {
             Selector selector = activeSelectors.first();
             if (selector.findReadyPartition() != null) return selector;
+            if (selector.keepsSubscriptionActive()) break;
             selector.deactivate(this);
         }
         return null;

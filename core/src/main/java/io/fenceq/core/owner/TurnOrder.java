@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -65,11 +65,14 @@ final class TurnOrder<T> implements Iterable<T> {
                     : WAIT_ORDER.compare(first, second);
 
     private final LongSupplier clock;
-    private final Map<T, Position<T>> positionsByElement = new HashMap<>(2);
+    private final Map<T, Position<T>> positionsByElement = new Object2ObjectOpenHashMap<>(2);
     // Neither set has a suspended position, and the second one has only those with an age.
     private final NavigableSet<Position<T>> positionsByWait = new TreeSet<>(WAIT_ORDER);
     private final NavigableSet<Position<T>> positionsByAge = new TreeSet<>(AGE_ORDER);
     private long lastWaitStartNanos = Long.MIN_VALUE;
+
+    /** The first of {@link #positionsByWait}, which most calls need alone. */
+    private @Nullable Position<T> firstPosition;
 
     TurnOrder(LongSupplier clock) {
         this.clock = clock;
@@ -94,7 +97,7 @@ final class TurnOrder<T> implements Iterable<T> {
 
     /** Keeps the position of {@code element} for the next {@link #add}. Until then, no other method sees it. */
     void suspend(T element) {
-        Position<T> position = positionsByElement.isEmpty() ? null : positionsByElement.get(element);
+        Position<T> position = isEmpty() ? null : positionsByElement.get(element);
         if (position != null) unlink(position);
     }
 
@@ -107,6 +110,7 @@ final class TurnOrder<T> implements Iterable<T> {
         positionsByElement.clear();
         positionsByWait.clear();
         positionsByAge.clear();
+        firstPosition = null;
     }
 
     boolean contains(T element) {
@@ -115,21 +119,21 @@ final class TurnOrder<T> implements Iterable<T> {
     }
 
     boolean isEmpty() {
-        return positionsByWait.isEmpty();
+        return firstPosition == null;
     }
 
     int size() {
-        return positionsByWait.size();
+        return isEmpty() ? 0 : positionsByWait.size();
     }
 
     /** Returns 0 if there is no element. */
     int getMaxPriority() {
-        return isEmpty() ? 0 : positionsByWait.first().priority;
+        return firstPosition == null ? 0 : firstPosition.priority;
     }
 
     /** Passes each distinct priority to {@code action}. */
     void forEachPriority(IntConsumer action) {
-        for (Position<T> head = getHead(positionsByWait); head != null; head = findLowerHead(positionsByWait, head))
+        for (Position<T> head = firstPosition; head != null; head = findLowerHead(positionsByWait, head))
             action.accept(head.priority);
     }
 
@@ -193,6 +197,7 @@ final class TurnOrder<T> implements Iterable<T> {
         position.isSuspended = false;
         checkState(positionsByWait.add(position), "waitStartNanos=%s is not unique", position.waitStartNanos);
         if (position.readyNanos != NO_AGE) positionsByAge.add(position);
+        firstPosition = positionsByWait.first();
     }
 
     private void unlink(Position<T> position) {
@@ -200,6 +205,7 @@ final class TurnOrder<T> implements Iterable<T> {
         position.isSuspended = true;
         positionsByWait.remove(position);
         if (position.readyNanos != NO_AGE) positionsByAge.remove(position);
+        firstPosition = positionsByWait.isEmpty() ? null : positionsByWait.first();
     }
 
     private long getWaitNanos(Position<T> position) {
@@ -207,28 +213,29 @@ final class TurnOrder<T> implements Iterable<T> {
     }
 
     private @Nullable Position<T> findLongestWaiting(Choice choice) {
-        return findFirst(positionsByWait, choice, position -> position.waitStartNanos);
+        return findFirst(positionsByWait, firstPosition, choice, position -> position.waitStartNanos);
     }
 
     private @Nullable Position<T> findOldest(Choice choice) {
-        return findFirst(positionsByAge, choice, position -> position.readyNanos);
+        return positionsByAge.isEmpty()
+                ? null
+                : findFirst(positionsByAge, positionsByAge.first(), choice, position -> position.readyNanos);
     }
 
     /** Compares the first position of each priority. */
     private @Nullable Position<T> findFirst(
-            NavigableSet<Position<T>> positions, Choice choice, ToLongFunction<Position<T>> toKey) {
+            NavigableSet<Position<T>> positions,
+            @Nullable Position<T> firstHead,
+            Choice choice,
+            ToLongFunction<Position<T>> toKey) {
         Position<T> first = null;
-        for (Position<T> head = getHead(positions);
+        for (Position<T> head = firstHead;
                 head != null && head.priority >= choice.minPriority;
                 head = findLowerHead(positions, head)) {
             if (head.priority <= choice.maxPriority
                     && (first == null || toKey.applyAsLong(head) < toKey.applyAsLong(first))) first = head;
         }
         return first;
-    }
-
-    private @Nullable Position<T> getHead(NavigableSet<Position<T>> positions) {
-        return positions.isEmpty() ? null : positions.first();
     }
 
     /** Returns the first position of the next priority below that of {@code head}. */

@@ -130,13 +130,10 @@ public final class Workload {
         workers.forEach(worker -> worker.setHoldingTasks(false));
     }
 
-    /**
-     * Gives each queue a backlog, a priority and limits, which stay in force while one worker drains it. Each {@code maxLeased} has a
-     * permit per partition. With fewer permits or more workers, partitions are known to fall behind. See docs/known-issues.md.
-     */
+    /** Gives each queue a backlog, a priority and limits, which stay in force while one worker or all of them drain it. */
     public void startLimitedBacklogs() {
         keepsLimits = true;
-        workers.subList(1, workers.size()).forEach(WorkerApplication::shutdown);
+        if (scheduler.drawChance(0.5)) workers.subList(1, workers.size()).forEach(WorkerApplication::shutdown);
         Request.Builder limit = Request.newBuilder();
         limit.getSetRateLimitBuilder()
                 .setRateLimit(SHARED_LIMIT)
@@ -153,7 +150,8 @@ public final class Workload {
                     .getSettingsBuilder()
                     .setPaused(true)
                     .setPriority(queueSet.drawPriority())
-                    .setMaxLeased(scheduler.drawElement(List.of(0, 0, 1, 2, 10)) * countPartitions(queue))
+                    .setMaxLeased(scheduler.drawElement(List.of(0, 0, 1, 2, 10))
+                            * scheduler.drawElement(List.of(1, countPartitions(queue))))
                     .setMaxDispatchPerSecond(scheduler.drawElement(List.of(0, 0, 0, 50, 500)))
                     .setRateLimit(scheduler.drawChance(0.3) ? SHARED_LIMIT : "");
             callUntilSuccess(update);

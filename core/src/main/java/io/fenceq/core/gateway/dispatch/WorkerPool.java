@@ -9,6 +9,7 @@ import io.fenceq.core.common.PriorityShare;
 import io.fenceq.core.common.RecentConnections;
 import io.fenceq.core.gateway.routing.OwnerLink;
 import io.fenceq.core.proto.Announcement;
+import io.fenceq.core.proto.Announcement.Waits;
 import io.fenceq.core.proto.CreditOffer;
 import io.fenceq.core.proto.CreditRequest;
 import io.fenceq.core.proto.PollOffer;
@@ -20,8 +21,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +52,8 @@ public final class WorkerPool {
         boolean isPreferred;
         int priority;
         boolean hasLowerPriorities;
-        int meanWaitMillis;
-        int lowerMeanWaitMillis;
+        Waits waits = Waits.getDefaultInstance();
+        Waits lowerWaits = Waits.getDefaultInstance();
 
         /** Of its next pull. */
         Pull.Turn turn = Pull.Turn.UNDECIDED;
@@ -198,8 +199,8 @@ public final class WorkerPool {
         owner.slowTasks = announcement.getSlowTasks();
         owner.priority = announcement.getPriority();
         owner.hasLowerPriorities = announcement.getHasLowerPriorities();
-        owner.meanWaitMillis = announcement.getMeanWaitMillis();
-        owner.lowerMeanWaitMillis = announcement.getLowerMeanWaitMillis();
+        owner.waits = announcement.getWaits();
+        owner.lowerWaits = announcement.getLowerWaits();
         setAnnouncedTasks(owner, announcement.getTaskCount());
         pools.markChanged(this);
     }
@@ -309,13 +310,13 @@ public final class WorkerPool {
         if (!needsPriorityTurns()) {
             // The announcement of a ready task with a priority may be on its way.
             if (priorityOwners.getMaxPriority() == 0) priorityShare.recordUncontestedTurn();
-            return chooseInRegularOrder(owner -> true, highestAgeTurns, owner -> owner.meanWaitMillis);
+            return chooseInRegularOrder(owner -> true, highestAgeTurns, owner -> owner.waits);
         }
         boolean isPriorityTurn = priorityShare.isPriorityTurn();
         priorityShare.recordTurn(isPriorityTurn);
         OwnerCredits owner = isPriorityTurn
                 ? chooseOfHighestPriority()
-                : chooseInRegularOrder(this::needsLowerTurn, lowerAgeTurns, this::getLowerWaitMillis);
+                : chooseInRegularOrder(this::needsLowerTurn, lowerAgeTurns, this::getLowerWaits);
         owner.turn = isPriorityTurn ? Pull.Turn.HIGHEST_PRIORITY : Pull.Turn.LOWER_PRIORITIES;
         return owner;
     }
@@ -323,16 +324,18 @@ public final class WorkerPool {
     private OwnerCredits chooseOfHighestPriority() {
         OwnerCredits nextOwner = requireNonNull(priorityOwners.getFirst());
         OwnerCredits delayedOwner = highestAgeTurns.takeTurn(
-                nextOwner, announcingOwners, owner -> owner.priority == nextOwner.priority ? owner.meanWaitMillis : 0);
+                nextOwner,
+                announcingOwners,
+                owner -> owner.priority == nextOwner.priority ? owner.waits : Waits.getDefaultInstance());
         return delayedOwner != null ? delayedOwner : priorityOwners.rotateFirst();
     }
 
     private OwnerCredits chooseInRegularOrder(
-            Predicate<OwnerCredits> isIncluded, AgeTurns ageTurns, ToIntFunction<OwnerCredits> toWaitMillis) {
+            Predicate<OwnerCredits> isIncluded, AgeTurns ageTurns, Function<OwnerCredits, Waits> toWaits) {
         boolean isFairTurn = (answerCount + 1) % PULLS_PER_FAIR_TURN == 0;
         OwnerCredits owner = requireNonNull(Iterables.find(
                 isFairTurn ? announcingOwners : Iterables.concat(preferredOwners, announcingOwners), isIncluded::test));
-        OwnerCredits delayedOwner = ageTurns.takeTurn(owner, announcingOwners, toWaitMillis);
+        OwnerCredits delayedOwner = ageTurns.takeTurn(owner, announcingOwners, toWaits);
         if (delayedOwner != null) return delayedOwner;
         answerCount++;
         moveToLast(announcingOwners, owner);
@@ -340,9 +343,8 @@ public final class WorkerPool {
         return owner;
     }
 
-    private int getLowerWaitMillis(OwnerCredits owner) {
-        if (owner.priority < priorityOwners.getMaxPriority()) return owner.meanWaitMillis;
-        return owner.hasLowerPriorities ? owner.lowerMeanWaitMillis : 0;
+    private Waits getLowerWaits(OwnerCredits owner) {
+        return owner.priority < priorityOwners.getMaxPriority() ? owner.waits : owner.lowerWaits;
     }
 
     /** While all owners have the highest priority and lower ones, each divides its own turns. */

@@ -34,3 +34,4 @@ Matching tasks with streams and polls. The [journal](../../README.md) lists the 
 - [A low priority starved beside many queues of a higher one](low-priority-beside-many-queues.md)
 - [Backlogs got unequal shares of busy workers](unequal-shares-of-backlogs.md)
 - [The shares of a shared limit oscillated](shared-permits-oscillate.md)
+- [Signals made a poll's response exceed its limit](signals-enlarge-poll-response.md)

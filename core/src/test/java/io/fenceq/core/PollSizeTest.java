@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -60,11 +59,7 @@ class PollSizeTest {
         int responseBytes =
                 broker.call("lease_tasks {queues: '*' max_tasks: 1000}").getSerializedSize();
 
-        assertTrue(responseBytes > 1_000_000, "responseBytes=" + responseBytes);
-        KnownIssue.expectFailure(
-                "the response is too large",
-                () -> assertTrue(
-                        responseBytes < 2_520_000, "the response is too large: responseBytes=" + responseBytes));
+        assertTrue(responseBytes > 1_000_000 && responseBytes < 2_520_000, "responseBytes=" + responseBytes);
     }
 
     @Test

@@ -10,7 +10,6 @@ import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.CorrectionRecords;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.MutableTaskRecord;
-import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
@@ -187,14 +186,14 @@ public final class TaskLifecycle implements DeadlineHandler, Preloadable {
     public void addSignal(Operation operation, TaskRow task, ReceivedSignal signal) {
         if (!requireKey(operation, task)) return;
         boolean wasAwaiting = SignalRecords.isAwaiting(task.record.signals);
-        boolean wasCopyable = RecordCopies.isCopyable(task.record);
         task.markChanged();
         task.record.signals = SignalRecords.addReceived(task.record.signals, signal);
         events.publishEvent(task, TaskEvent.Type.SIGNALED, signal.getName());
         if (task.record.isSuccessor) {
             requireNonNull(findKey(task)).replaceSuccessorPointer(task);
         } else if (task.getState() == TaskState.READY) {
-            if (wasCopyable) partitions.getPartition(task).readyTasks.replacePointers(task);
+            // A pointer has the record's size, which limits a poll's response, and can have a copy of the record.
+            partitions.getPartition(task).readyTasks.replacePointers(task);
         } else if (task.getState() == TaskState.LEASED) {
             // The lease budget must count the larger record.
             setState(task, TaskState.LEASED, task.record.deadlineMillis);

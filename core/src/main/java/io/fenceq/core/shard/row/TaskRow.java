@@ -439,7 +439,8 @@ public final class TaskRow extends DigestRow {
 
         byte[] stateKey = getStateKey();
         boolean isReady = getState() == TaskState.READY;
-        boolean isEntryOutdated = hasNewBody || (isReady && isStoredRecordCopyable);
+        // A signal enlarges the record of a ready task, whose size its entries state.
+        boolean isEntryOutdated = hasNewBody || (isReady && (isStoredRecordCopyable || record.signals != null));
         // Of the two entries of a ranked task, only the one by which it is usually leased has a copy of the record.
         byte[] rankKey = getRankKey();
         if (moveRow(mutations, storedStateKey, stateKey) || isEntryOutdated) {

@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** A gateway limits the waste of all streams together. It suspends the retrying ones by flow control, and resumes them in turn. [The design](../../retry-storms.md) has the options and the measurements.
 
-**Cost.** A suspended stream's other queues and queries wait too. During an outage only 10 streams a second resume at each gateway. After a suspension, 50 ms of a stream's enqueues are refused.
+**Cost.** A suspended stream's other queues and queries wait too. During an outage only a few streams a second resume at each gateway. After a suspension, 50 ms of a stream's enqueues are refused.
 
 **Still open.** The window of a stream that shares its connection cannot be taken back. That case was not measured.
 

@@ -82,7 +82,7 @@ class RetryStormTest {
         broker.advanceMillis(2_000);
 
         assertTrue(
-                resumptionOrder.size() > 10 && resumptionOrder.size() < 30, "resumedCount=" + resumptionOrder.size());
+                resumptionOrder.size() >= 5 && resumptionOrder.size() < 15, "resumedCount=" + resumptionOrder.size());
     }
 
     @ParameterizedTest
@@ -106,6 +106,60 @@ class RetryStormTest {
                 expectedTaskCount,
                 producer.responses.stream().filter(Response::hasEnqueueTask).count());
         assertEquals(expectedTaskCount, countReadyTasks());
+    }
+
+    @Test
+    void admitsOnlyPartOfAResumedStreamsBacklogAtOnce() {
+        startStorm(100, 0, true);
+        broker.setSpaceLow(false);
+        Producer producer = suspensionOrder.get(suspensionOrder.size() - 1);
+        while (!resumptionOrder.contains(producer)) broker.advanceMillis(10);
+        producer.enqueueTasks(1);
+        broker.advanceMillis(100);
+
+        producer.enqueueTasks(400);
+        broker.advanceMillis(50);
+        assertEquals(256, countReadyTasks());
+
+        broker.advanceMillis(600);
+        producer.enqueueTasks(400);
+        broker.advanceMillis(50);
+        assertEquals(256 + 400, countReadyTasks());
+    }
+
+    @Test
+    void suspendsASingleStreamThatRepeatsItsConfirmedTasks() {
+        var producer = new Producer(0);
+        producer.enqueueTasks(400);
+        broker.advanceMillis(100);
+        broker.pauseMillis(200);
+        broker.advanceMillis(1);
+
+        nextTaskIndex = 0;
+        producer.enqueueTasks(400);
+        broker.advanceMillis(50);
+
+        assertEquals(List.of(producer), suspensionOrder);
+    }
+
+    @Test
+    void confirmsTheBacklogsOfManyStreamsWithinSeconds() {
+        int backlogCount = 20;
+        List<Producer> producers = startStorm(800, 0, true);
+        broker.setSpaceLow(false);
+
+        for (int millis = 0; millis < 4_000; millis += 20) {
+            for (Producer producer : producers) {
+                long confirmedCount = producer.responses.stream()
+                        .filter(Response::hasEnqueueTask)
+                        .count();
+                if (!producer.isSuspended && confirmedCount < backlogCount)
+                    producer.enqueueTasks(backlogCount - (int) confirmedCount);
+            }
+            broker.advanceMillis(20);
+        }
+
+        assertEquals((long) producers.size() * backlogCount, countReadyTasks());
     }
 
     @Test
@@ -140,6 +194,7 @@ class RetryStormTest {
         final List<Response> responses = new ArrayList<>();
         final ClientListener stream = broker.getGateway().acceptClient(Principal.ANONYMOUS, this);
         private final int workerTimeMillis;
+        boolean isSuspended;
 
         Producer(int workerTimeMillis) {
             this.workerTimeMillis = workerTimeMillis;
@@ -164,6 +219,7 @@ class RetryStormTest {
 
         @Override
         public void setInputSuspended(boolean isSuspended) {
+            this.isSuspended = isSuspended;
             (isSuspended ? suspensionOrder : resumptionOrder).add(this);
         }
 

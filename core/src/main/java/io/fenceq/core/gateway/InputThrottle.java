@@ -30,12 +30,20 @@ final class InputThrottle {
 
     private static final long MAX_BUFFER_ARRIVAL_NANOS = 1_000 * MILLISECOND;
 
+    /** A stream has recovered this long after its last refusal. */
+    private static final long RECOVERY_NANOS = 500 * MILLISECOND;
+
+    /** A refusal without parsing costs this much less than one by an owner. */
+    private static final int UNREAD_REFUSALS_PER_WASTED_TASK = 10;
+
     private enum State {
         OPEN,
         SUSPENDED,
         /** No enqueue has arrived since the suspension ended. */
         RESUMED,
-        DISCARDING
+        DISCARDING,
+        /** Its enqueues are admitted only while the gateway answers them promptly. */
+        RECOVERING
     }
 
     private final Link<?> link;
@@ -55,6 +63,7 @@ final class InputThrottle {
 
     private State state = State.OPEN;
     private long stateEndNanos;
+    private int unreadRefusalCount;
     private int retryingScore;
     private long scorePeriod;
     private long countedPeriod = Long.MIN_VALUE;
@@ -99,13 +108,13 @@ final class InputThrottle {
         if (!hasTimeout)
             excessCount += refusedCount - newCount + (hasRetried && !hasClientClock ? duplicateCount : -duplicateCount);
         int retriedCount = hasRetried && !hasClientClock ? duplicateCount : 0;
-        recordWaste(newCount + duplicateCount - retriedCount, refusedCount + retriedCount);
+        recordWaste(newCount + duplicateCount - retriedCount, refusedCount + retriedCount, retriedCount);
         updateWindow();
     }
 
-    private void recordWaste(int successCount, int wastedCount) {
+    private void recordWaste(int successCount, int wastedCount, int retriedCount) {
         boolean isSuspendable = !hasClientClock && !isDisabled;
-        scheduler.recordTasks(successCount, isSuspendable ? wastedCount : 0);
+        scheduler.recordTasks(successCount, isSuspendable ? wastedCount : 0, isSuspendable ? retriedCount : 0);
         if (!isSuspendable || (retryingScore == 0 && wastedCount == 0)) return;
         long period = scheduler.getNanos() / SCORE_HALF_LIFE_NANOS;
         retryingScore >>= (int) Math.min(period - scorePeriod, Integer.SIZE - 1);
@@ -125,23 +134,34 @@ final class InputThrottle {
     }
 
     void resumeInput() {
-        state = State.RESUMED;
-        stateEndNanos = scheduler.getNanos() + MAX_BUFFER_ARRIVAL_NANOS;
+        setState(State.RESUMED, MAX_BUFFER_ARRIVAL_NANOS);
         retryingScore = 0;
         link.setInputSuspended(false);
         updateWindow();
     }
 
-    /** Returns false if an enqueue that arrives now must be refused unread. Such a refusal is not recorded here. */
+    /** Returns false if an enqueue that arrives now must be refused unread. The caller does not record that refusal. */
     boolean admitEnqueue() {
         if (state == State.OPEN || isSuspended()) return state == State.OPEN;
-        if (scheduler.getNanos() >= stateEndNanos) {
+        if (scheduler.getNanos() < stateEndNanos) {
+            if (state == State.RESUMED) setState(State.DISCARDING, DISCARDING_NANOS);
+        } else if (state == State.DISCARDING) {
+            setState(State.RECOVERING, RECOVERY_NANOS);
+        } else {
             state = State.OPEN;
-        } else if (state == State.RESUMED) {
-            state = State.DISCARDING;
-            stateEndNanos = scheduler.getNanos() + DISCARDING_NANOS;
         }
-        return state == State.OPEN;
+        if (state != State.RECOVERING) return state == State.OPEN;
+        if (scheduler.hasCapacity()) return true;
+        setState(State.RECOVERING, RECOVERY_NANOS);
+        budget.recordRefusals(1);
+        if (++unreadRefusalCount % UNREAD_REFUSALS_PER_WASTED_TASK == 0) recordWaste(0, 1, 0);
+        updateWindow();
+        return false;
+    }
+
+    private void setState(State newState, long durationNanos) {
+        state = newState;
+        stateEndNanos = scheduler.getNanos() + durationNanos;
     }
 
     /** Call it every 100 ms. It ends a pause. */
@@ -154,7 +174,7 @@ final class InputThrottle {
     }
 
     private void updateWindow() {
-        boolean isEnabled = !isDisabled && scheduler.isLagging();
+        boolean isEnabled = !isDisabled && (state == State.RECOVERING || scheduler.isLagging());
         boolean isPaused = isEnabled && !budget.hasPermits();
         if (isPaused || (isEnabled && excessCount > MAX_EXCESS_TASKS)) {
             remainingThrottledChecks = CHECKS_BEFORE_FULL_WINDOW;

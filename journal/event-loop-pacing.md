@@ -114,6 +114,6 @@ Single runs of a sixth of `peak` on 6 cores of a busy host, with a fixed lower b
 | 4 | 24.5; 28.1; 60 | 18; 51 | 2.1 |
 
 The interval now rises from 0 at 24,000 requests per second to 2 ms at 32,000, and further only from 120,000 on. The threads of `reference` and of `peer` stay below that range.
-**The cost** is about 4 ms at the median between 32,000 and 60,000 requests per thread and second, as an estimate from four paced steps. Callers that wait for each answer need more concurrency to exceed that rate.
+**The cost** is latency from 24,000 to 120,000 requests per thread and second. It was not measured; a task passes four paced steps, which suggests up to 4 ms at the median. Callers that wait for each answer need more concurrency to exceed that rate.
 
 On a third of `reference`, a gateway thread iterated every 430 µs without pacing, so only an interval that its p99 cannot afford would save anything.

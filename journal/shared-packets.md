@@ -37,7 +37,8 @@ Only prefetch pulls of at most 64 credits, at the gateway's own broker and on a 
 In the model, the workers of a pool got 22 to 80 tasks in 10 s instead of 32 to 64. Without the two bounds, a pool would never use the workers that share no connection with a busier pool.
 
 Completions then arrive in bursts on connections that send nothing meanwhile, and Linux acknowledges each read of such a connection at once. The acknowledgments' share rose from 8.4 to 11.4%.
-The broker therefore clears `TCP_QUICKACK` at the start of a burst. No option suppresses the acknowledgment of every second packet.
+The broker therefore clears `TCP_QUICKACK` at the start of a burst. The share was then 10.8% in a run with shorter iterations, so its own gain is not established.
+The sockets counted 0.52 acknowledgments per packet, and no option suppresses that of every second one.
 
 ## Measurements
 

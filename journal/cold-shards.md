@@ -22,6 +22,9 @@ the partitions and the small batches each cost about a fifth, which is why fewer
 |---|---|
 | Preloading across shards, and the three small changes below | 35.3; 30.3 |
 | Retained index rows, and no young objects in partitions | 26.0; 25.5 |
+| The log of retired keys without lists, a copy of the digest in each row, and the last partition that was looked up | 24.7; 24.0 |
+| A commit refers to the rows that it releases | 25.9; 25.8 |
+| Preloading collects a request's objects without reading them, and only a completion preloads the log of retired keys | 24.8; 24.1 |
 
 `CallPreloader` reads the shards, tasks and partitions of 32 calls in short loops. A store request does the same for all its commits before it encodes them, and again
 before it releases them. Earlier, preloading covered only the rows of one commit, and most commits have one task.
@@ -33,7 +36,7 @@ before it releases them. Earlier, preloading covered only the rows of one commit
 **The resident index.** A shard kept 128 idle partitions in the index that a takeover loads, and `peak` has 488 per shard. So a task of a rarely used queue put a row, and a sweep deleted it
 some seconds later: 0.36 mutations per task in the loop, and up to 1.0 in a cluster. They outlived the store's buffers, and such a mutation costs the three replicas about 5 µs instead of 0.45.
 Now a shard with fewer than 896 partitions leaves the row in place while the partition is cached, and the loop writes none. Its takeover scans all its partitions anyway, but now also parses the idle
-ones, whose first tasks then need no reads. That cost was not measured. A larger shard behaves as before, because its takeover reads three rows for each row of the index.
+ones, whose first tasks then need no reads. In the loop, the takeover of 171 shards took the owner 196 to 363 ms instead of 47 to 133, with the same scans. A larger shard behaves as before, because its takeover reads three rows for each row of the index.
 
 | Option | Verdict |
 |---|---|
@@ -42,3 +45,25 @@ ones, whose first tasks then need no reads. That cost was not measured. A larger
 
 **References in old partitions.** Two thirds of a young collection scanned the old generation's dirty cards, and a heap dump attributed most of them to partitions. Their totals are now
 primitive fields, the sets of partitions have no entry objects, and the window of a small ready index exists only while it has a task, in a dense table (`ReadyWindows`).
+
+**The scan for `ackWatermark`.** `GetQueue` scanned the body rows for the oldest unfinished task, at 50 to 90 µs in the store. The checker's samples made that 0.014 scans per task.
+The owner now skips the scan if it has counted all unfinished tasks of the partition among the combined ones.
+
+## Costs and failures
+
+**With four queues and 300 tasks per step, a task costs 6% more:** 7.1 µs before the first change, and 7.5 after it. Each message is copied once more, and cached objects are preloaded.
+Skipping the shards and partitions that most calls of a chunk share gave back 0.1 µs.
+
+| Attempt | Result |
+|---|---|
+| Forced inlining of the preloads, and of the row cache's small methods | 0.5% and 2% less; not kept |
+| The JVM's default limits on inlining; compact object headers; conditional card marks; a longer or no prefetch of allocations | Each within 3%, in JVMs whose loops shared one core. **Wrong guess:** JVMs on different cores had shown 15% for the first. |
+| A completion finds its partition through its task, and lease buckets of 1,024 ms | No gain; not kept |
+| No partition record for the creation and lease of a combined task | Not built. It would save 0.85 of 6.7 mutations, or about 1 µs in all, but a takeover would have to count tasks. |
+| Holding a commit that has only completions | Not built. A typical shard gets 55 tasks/s, so merging two thirds of those commits would delay them by 10 ms. |
+
+## What stands in the way
+
+A task of `peak` writes 6.7 mutations in the loop: its combined row and that row's deletion, its retained row, its history entry, 1.7 partition records, 0.8 rows of key hashes, and 0.2 for large bodies.
+It allocates 7.5 kB, as before, of which 2.8 kB are four copies of its payload. Preloading is now about a third of the owner's time, and no other method has over 2%. The same code takes 7 µs on cached
+data. Halving the rest needs fewer objects per task and shard, such as slots in primitive arrays, or larger batches, which cost latency.

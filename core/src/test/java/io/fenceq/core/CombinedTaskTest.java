@@ -326,6 +326,38 @@ class CombinedTaskTest {
         assertEquals(List.of(RowKeys.TASK, RowKeys.COMBINED_TASK), listStoredTables());
     }
 
+    @Test
+    void advancesTheAckWatermarkWithoutAScan() throws TextFormat.ParseException {
+        leaseAtEnqueue(1, "x");
+        broker.completeTask(charge);
+        broker.takeReads();
+
+        long ackWatermark = getAckWatermark();
+
+        assertEquals(broker.getTask("q", "payout-0").getTaskId() - 1, ackWatermark);
+        assertEquals(
+                List.of(),
+                broker.takeReads().stream()
+                        .filter(ReadOperation.Scan.class::isInstance)
+                        .toList());
+    }
+
+    @Test
+    void keepsTheAckWatermarkBelowAnEarlierTaskWithOrdinaryRows() throws TextFormat.ParseException {
+        broker.failTask(charge, "retry_delay_millis: 60000");
+        leaseAtEnqueue(1, "x");
+        assertEquals(1, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+
+        assertEquals(charge.getTaskId() - 1, getAckWatermark());
+    }
+
+    private long getAckWatermark() {
+        return broker.call("get_queue {queue: 'q'}")
+                .getGetQueue()
+                .getPartitions(0)
+                .getAckWatermark();
+    }
+
     /** A page has two rows, and one task is combined already. */
     @Test
     void combinesUpTo64PagesAndAdoptsThemWithoutAWrite() throws TextFormat.ParseException {

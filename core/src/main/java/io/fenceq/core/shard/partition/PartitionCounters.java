@@ -76,6 +76,11 @@ public final class PartitionCounters implements Preloadable {
         return countTasksWithPosition() > 0 || countTasks(TaskState.SCHEDULED) > 0 || continuedCount > 0;
     }
 
+    /** Returns the number of tasks that hold the ackWatermark back. */
+    public long getUnacknowledgedCount() {
+        return unacknowledgedCount;
+    }
+
     public long getReadWatermark() {
         return readWatermark;
     }

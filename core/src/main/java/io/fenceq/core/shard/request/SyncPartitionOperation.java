@@ -66,13 +66,14 @@ public final class SyncPartitionOperation extends RequestOperation {
 
     /**
      * Moves the watermark up to the oldest unfinished task, which is combined or has the first body row. Dispatch does not depend on
-     * the watermark, so it costs a read only when someone asks for it.
+     * the watermark, so it costs a read only when someone asks for it, and a task has ordinary rows.
      */
     private void advanceAckWatermark(QueuePartition partition) {
         if (maxAckWatermark < 0) {
             maxAckWatermark = Math.min(
                     partition.counters.getReadWatermark(),
                     shard.combinedTasks.findMinTaskId(partition.getQueueId()) - 1);
+            if (areAllTasksCombined(partition)) partition.counters.advanceAckWatermark(maxAckWatermark);
         }
         if (maxAckWatermark <= partition.counters.getAckWatermark()) return;
         ReadResult.Rows page = requireScan(
@@ -85,5 +86,12 @@ public final class SyncPartitionOperation extends RequestOperation {
                 page.rows().isEmpty()
                         ? maxAckWatermark
                         : ByteBuffer.wrap(page.rows().get(0).key()).getLong(1 + Long.BYTES) - 1);
+    }
+
+    /** Returns false for more than a page of tasks, whose rows would take longer to visit than a scan. */
+    private boolean areAllTasksCombined(QueuePartition partition) {
+        long taskCount = partition.counters.getUnacknowledgedCount();
+        return taskCount <= shard.context.options.maxPageRows()
+                && taskCount == shard.combinedTasks.countUnfinishedTasks(partition.getQueueId());
     }
 }

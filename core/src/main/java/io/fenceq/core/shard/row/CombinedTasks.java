@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.environment.Preloadable;
+import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -174,6 +175,21 @@ public final class CombinedTasks implements Preloadable {
             if (slots.getQueueId(slot) == queueId) minTaskId = Math.min(minTaskId, slots.getTaskId(slot));
         }
         return minTaskId;
+    }
+
+    /** Returns the number of combined tasks that were enqueued in the queue, and are waiting, ready or leased. */
+    public int countUnfinishedTasks(long queueId) {
+        int taskCount = 0;
+        for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
+            if (slots.getQueueId(slot) != queueId) continue;
+            // A task that has changed in the open commit keeps its slot until that is encoded.
+            MutableTaskRecord record = slots.getTask(slot).record;
+            boolean isUnfinished = record.state == TaskState.WAITING
+                    || record.state == TaskState.READY
+                    || record.state == TaskState.LEASED;
+            if (isUnfinished && record.taskId == slots.getTaskId(slot)) taskCount++;
+        }
+        return taskCount;
     }
 
     /** Returns the queue's combined task with the lowest ID among those in the state WAITING, or null. */

@@ -42,3 +42,4 @@ Deduplication, receipts, lease times and the order of enqueues in a broker. The 
 - [Wall clocks that are far off](wrong-wall-clocks.md)
 - [A ready task lost a confirmed signal after its partition was evicted](signal-lost-after-eviction.md)
 - [A new task was confirmed as a duplicate by the age of another task](duplicate-by-age-of-other-task.md)
+- [A commit had half of a transition](half-transition-committed.md)

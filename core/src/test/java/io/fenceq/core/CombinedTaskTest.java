@@ -6,11 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.protobuf.TextFormat;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.format.TaskRecords;
+import io.fenceq.core.proto.CombinedTask;
+import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.Mutations;
@@ -177,6 +182,33 @@ class CombinedTaskTest {
 
             assertEquals(taskKeys, broker.drainTasks());
             assertEquals(4 * taskKeys.size(), countMutationsSince(writeCount));
+        }
+
+        /** The fourth cancellation leaves a gap in the key's rounds. Its scan splits tasks, whose rows fill the batch. */
+        @Test
+        void commitsNoPartOfATransitionThatStartsAScan() {
+            for (int index = 0; index < 12; index++) {
+                broker.call("enqueue_task {queue: 'q' task_key: 'payout-%d' payload: '%s' fairness_key: 'merchant'}"
+                        .formatted(index, "x".repeat(400)));
+            }
+
+            for (int index = 2; index < 6; index++) {
+                broker.call(("repair_task {queue: 'q' task_key: 'payout-%d' action: CANCEL"
+                                + " successors: RELEASE_SUCCESSORS reason: 'test'}")
+                        .formatted(index));
+            }
+
+            // The conversion only visits the stored values.
+            broker.convertSnapshot((key, value) -> {
+                if (key[0] != RowKeys.TASK && key[0] != RowKeys.COMBINED_TASK) return value;
+                TaskRecord task = key[0] == RowKeys.TASK
+                        ? TaskRecords.parseRecord(value)
+                        : RowValues.parseValue(CombinedTask.parser(), value).getRecord();
+                boolean hasCancellation =
+                        task.getHistoryList().stream().anyMatch(event -> event.getType() == TaskEvent.Type.CANCELLED);
+                assertEquals(hasCancellation, task.getState() == TaskState.CANCELLED, task.toString());
+                return value;
+            });
         }
 
         /** A delayed task writes its row once more, when it becomes ready. */

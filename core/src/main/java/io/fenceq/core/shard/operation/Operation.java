@@ -244,7 +244,10 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
         if (scanResult == null
                 && requireMemory(valueBytes + Math.min(IndexPages.MAX_PAGE_BYTES, (long) maxRows * MAX_RECORD_BYTES))) {
             beginWait();
-            startScan(fromKey, toKey, maxRows, valueBytes);
+            // The scan splits combined tasks, which can seal the batch.
+            scheduler.runBetweenChanges(() -> {
+                if (!isEnded) startScan(fromKey, toKey, maxRows, valueBytes);
+            });
         }
         return scanResult;
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the operations of one shard, resumes those whose reads have ended, and times out those that wait too long. */
 public final class OperationScheduler implements Preloadable {
@@ -26,6 +27,12 @@ public final class OperationScheduler implements Preloadable {
     private final Set<Operation> waitingOperations = new LinkedHashSet<>();
     private final OperationOrder order = new OperationOrder();
     private final Timers.Timer readWaitTimer;
+
+    /** Exceeds 1 while an operation runs inside another. */
+    private int runningCount;
+
+    /** See {@link #runBetweenChanges}. */
+    private @Nullable List<Runnable> deferredActions;
 
     public OperationScheduler(
             ShardStorage storage, Partitions partitions, CombinedTasks combinedTasks, OperationMemory memory) {
@@ -70,6 +77,16 @@ public final class OperationScheduler implements Preloadable {
         order.clear();
     }
 
+    /** Runs {@code action} of the running operation at once, or, if that runs inside another, when the outermost has returned. */
+    void runBetweenChanges(Runnable action) {
+        if (runningCount <= 1) {
+            action.run();
+            return;
+        }
+        if (deferredActions == null) deferredActions = new ArrayList<>();
+        deferredActions.add(action);
+    }
+
     void resume(Operation operation) {
         resumeUnlessBlocked(operation);
         resumeSuccessors();
@@ -94,11 +111,20 @@ public final class OperationScheduler implements Preloadable {
             operation.onAborted();
             return true;
         }
+        runningCount++;
         operation.run();
-        if (operation.isWaiting()) return false;
-        operation.end();
-        storage.tenure.sealBatchIfFull();
-        return true;
+        runningCount--;
+        boolean isFinished = !operation.isWaiting();
+        if (isFinished) {
+            operation.end();
+            storage.tenure.sealBatchIfFull();
+        }
+        if (deferredActions != null && runningCount == 0) {
+            List<Runnable> actions = deferredActions;
+            deferredActions = null;
+            actions.forEach(Runnable::run);
+        }
+        return isFinished;
     }
 
     /** It expires the oldest first, so no request ends before its predecessors. */

@@ -39,6 +39,8 @@ A tenth of `peak` on 6 cores of a busy host: 2,000 workers on one event loop, wh
 
 The kernel's part rose because the loops are no longer saturated: they sleep 0.26 times per task instead of 0.04. The runs after the change also have the checker's unfinished tasks in a ring, which was not timed alone.
 
+At full size and 100,000 tasks/s, on an idle host with three runs each, the loops took 69 µs per task instead of 82, and the busiest was 57% busy. That build also had faster servers, and not yet the ring.
+
 - **The aim of 55 µs for the whole generator is missed.** System calls and wake-ups are 36% of a loop's time, and no Java method has over 2.1%.
 - **Failed:** generational Shenandoah with huge pages and compact headers instead of ZGC. The loops took 36 instead of 39 µs of user time, in two runs with much steal, and the collector's threads took more than that gain.
   ZGC's barriers are only 1.6% of the profile.

@@ -11,7 +11,7 @@ Found by an independent tester (a model) with `bench backlog`: while 5 million t
 **Fix.**
 
 1. `ReadyTasks.hasBacklog` also holds without fairness keys, if the ready tasks would last for 5 s. A plain count would also demote a busy queue that is catching up after a stall.
-2. A leader reports `isWriterBehind` in its state, which it pushes within 50 ms. `WorkScheduler` suspends the flows behind backlogs meanwhile. The signal is the state of the next buffer, not of RocksDB's memtables:
+2. A leader reports `isWriterBehind` in its state, which it pushes within 50 ms. `WorkScheduler` suspends the flows behind backlogs meanwhile, and the enqueues of delayed tasks. The signal is the state of the next buffer, not of RocksDB's memtables:
    those continue to receive rows for 3 s after the enqueues have stopped.
 3. A group prepares two spare buffers of its six. The writer thus has work while the fill is suspended, and a fill loses no throughput to the signal.
 
@@ -23,6 +23,6 @@ Found by an independent tester (a model) with `bench backlog`: while 5 million t
 
 **Cost.** A fill beside live queues is slower. Rows stay in the buffers for one buffer's time less, so a few more reach RocksDB. `NodeState` has a further field.
 
-**What remains.** Only ready tasks count as a backlog, and only the leader's disk is watched. PostgreSQL gives no such signal.
+**What remains.** Tasks that wait behind a few ordering keys do not count as a backlog, and only the leader's disk is watched. PostgreSQL gives no such signal.
 
 **Tests.** `BacklogFillTest`, `WriteBehindQueueTest.reportsALateWriterWhileMostOfTheLastBufferIsFree` and `RaftStoreClientTest.reportsWhileTheWriterOfTheLeaderIsBehind`.

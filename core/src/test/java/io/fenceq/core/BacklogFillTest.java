@@ -15,14 +15,15 @@ class BacklogFillTest {
     private static final int MEASURED_SECONDS = 12;
 
     @ParameterizedTest
-    @CsvSource({"1, 0, 1000", "2, 0, 500", "3, 2, 1000", "4, 0, 4000"})
-    void onlyTheFillIsSlowedToTheRateOfTheDisk(long seed, int fillSlotCount, int diskCapacity) {
+    @CsvSource({"1, 0, 1000, 0", "2, 0, 500, 0", "3, 2, 1000, 0", "4, 0, 4000, 0", "5, 0, 1000, 60000"})
+    void onlyTheFillIsSlowedToTheRateOfTheDisk(long seed, int fillSlotCount, int diskCapacity, int delayMillis) {
         var model = new LoadModel(CAPACITY, seed);
         model.setRoundTripMillis(3, 5);
         model.setDiskCapacity(diskCapacity);
         Load live = model.addLoad("live", 4).startWorker();
         Load fill = model.addLoad("fill", 4);
         if (fillSlotCount > 0) fill.startWorker(fillSlotCount);
+        fill.delayMillis = delayMillis;
         fill.workMillis = 100;
         fill.payload = ByteString.copyFrom(new byte[2 << 10]);
         live.tasksPerSecond = 500;

@@ -292,6 +292,8 @@ final class LoadModel implements Clock {
         /** If positive, each task has one of this many fairness keys, at random. */
         int fairnessKeyCount;
 
+        int delayMillis;
+
         ByteString payload = ByteString.copyFrom(new byte[256]);
         /** Unlike the following counts, it is not reset for each period. */
         int totalAcceptedCount;
@@ -376,6 +378,7 @@ final class LoadModel implements Clock {
                 request.getEnqueueTaskBuilder()
                         .setQueue(name + random.nextInt(queueCount))
                         .setTaskKey("task-" + nextId++)
+                        .setDelayMillis(delayMillis)
                         .setPayload(payload);
                 if (orderingKeyCount > 0) {
                     int keyIndex = random.nextInt(orderingKeyCount);

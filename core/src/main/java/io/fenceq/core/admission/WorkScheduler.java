@@ -130,7 +130,7 @@ public final class WorkScheduler {
         long nowNanos = context.getNanos();
         var enqueue = new Enqueue(call, target, nowNanos);
         long queueId = call.getFirstQueueId();
-        EnqueueFlow flow = waitingBacklogCost > 0 || target.isBehindBacklog(call)
+        EnqueueFlow flow = waitingBacklogCost > 0 || isBehindBacklog(enqueue)
                 ? selectFlow(enqueue)
                 : enqueueFlowsByQueueId.get(queueId);
         if (flow == null) {
@@ -170,8 +170,14 @@ public final class WorkScheduler {
             while (!backlogFlow.isEmpty()) addEnqueue(requireNonNull(regularFlow), removeFirstEnqueue(backlogFlow));
             return regularFlow;
         }
-        if (followsRegularFlow || !enqueue.target.isBehindBacklog(enqueue.call)) return regularFlow;
+        if (followsRegularFlow || !isBehindBacklog(enqueue)) return regularFlow;
         return backlogFlow != null ? backlogFlow : createFlow(queueId, /* isBehindBacklog= */ true);
+    }
+
+    /** A deferred task also stays on the disk, but otherwise has no reason to yield. */
+    private boolean isBehindBacklog(Enqueue enqueue) {
+        return enqueue.target.isBehindBacklog(enqueue.call)
+                || (isDiskLimited() && enqueue.isDeferred(context.getWallMillis()));
     }
 
     private EnqueueFlow createFlow(long queueId, boolean isBehindBacklog) {
@@ -254,7 +260,7 @@ public final class WorkScheduler {
 
     /** If so, a burst of the enqueues that were suspended would delay regular work, and only hasten their next suspension. */
     private boolean isDiskLimited() {
-        return context.getNanos() < diskLimitEndNanos;
+        return diskLimitEndNanos > 0 && context.getNanos() < diskLimitEndNanos;
     }
 
     int getWaitingCost() {

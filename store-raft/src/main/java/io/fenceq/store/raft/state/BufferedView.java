@@ -160,9 +160,11 @@ record BufferedView(
         for (int age = 0; age < buffers.size(); age++) {
             MutationBuffer buffer = buffers.get(age);
             int limit = buffer.getLimit(endPosition);
-            for (int[] run : buffer.getScanIndex().getRuns(firstPrefix, lastPrefix)) {
-                RunCursor cursor = new RunCursor(buffer, age, limit, run, fromKey, toKey);
-                if (cursor.moveToNext()) runs.add(cursor);
+            for (int prefix = firstPrefix; prefix <= lastPrefix; prefix++) {
+                for (long[] run : buffer.getScanIndex().getRuns(prefix)) {
+                    RunCursor cursor = new RunCursor(buffer, age, limit, run, (byte) prefix, fromKey, toKey);
+                    if (cursor.moveToNext()) runs.add(cursor);
+                }
             }
         }
         return runs;
@@ -183,15 +185,24 @@ record BufferedView(
 
         private final int age;
         private final int limit;
-        private final int[] run;
+        private final long[] run;
+        private final byte firstKeyByte;
         private final byte[] toKey;
         private int offset;
 
-        RunCursor(MutationBuffer buffer, int age, int limit, int[] run, byte[] fromKey, byte[] toKey) {
+        RunCursor(
+                MutationBuffer buffer,
+                int age,
+                int limit,
+                long[] run,
+                byte firstKeyByte,
+                byte[] fromKey,
+                byte[] toKey) {
             this.buffer = buffer;
             this.age = age;
             this.limit = limit;
             this.run = run;
+            this.firstKeyByte = firstKeyByte;
             offset = countKeysBelow(fromKey);
             this.toKey = toKey;
         }
@@ -203,11 +214,11 @@ record BufferedView(
 
         boolean moveToNext() {
             while (offset < run.length) {
-                int first = run[offset++];
+                if (compareKey(offset, toKey) >= 0) return false;
+                int first = ScanIndex.getIndex(run[offset++]);
                 if (first >= limit) continue;
                 int keyOffset = buffer.getKeyOffset(first);
                 key = Arrays.copyOfRange(buffer.getBytes(), keyOffset, keyOffset + buffer.getKeyLength(first));
-                if (Arrays.compareUnsigned(key, toKey) >= 0) return false;
                 index = buffer.isLastVersion(first, limit)
                         ? first
                         : buffer.findMutation(
@@ -217,15 +228,19 @@ record BufferedView(
             return false;
         }
 
+        private int compareKey(int runOffset, byte[] bound) {
+            return buffer.getScanIndex().compareKey(run[runOffset], firstKeyByte, bound);
+        }
+
         private int countKeysBelow(byte[] bound) {
             // Keys that grow with time put most runs entirely on one side of the bound.
-            if (buffer.compareKey(run[run.length - 1], bound, 0, bound.length) < 0) return run.length;
-            if (buffer.compareKey(run[0], bound, 0, bound.length) >= 0) return 0;
+            if (compareKey(run.length - 1, bound) < 0) return run.length;
+            if (compareKey(0, bound) >= 0) return 0;
             int low = 1;
             int high = run.length - 1;
             while (low < high) {
                 int middle = (low + high) >>> 1;
-                if (buffer.compareKey(run[middle], bound, 0, bound.length) < 0) {
+                if (compareKey(middle, bound) < 0) {
                     low = middle + 1;
                 } else {
                     high = middle;

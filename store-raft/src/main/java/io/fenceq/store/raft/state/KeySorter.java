@@ -61,7 +61,7 @@ final class KeySorter {
     /** Sorts {@code indexes} in place. */
     static void sortByKey(MutationBuffer buffer, int[] indexes) {
         var sorter = new KeySorter(buffer, indexes);
-        for (int i = 0; i < indexes.length; i++) indexes[i] = sorter.takeNextIndex();
+        for (int i = 0; i < indexes.length; i++) indexes[i] = sorter.takeNextIndex(/* isMutationNeeded= */ false);
     }
 
     boolean hasNext() {
@@ -69,9 +69,15 @@ final class KeySorter {
     }
 
     int takeNextIndex() {
+        return takeNextIndex(/* isMutationNeeded= */ true);
+    }
+
+    private int takeNextIndex(boolean isMutationNeeded) {
         if (nextItem == prefixEnd) sortNextPrefix();
         if (nextItem == sortedCount) {
             sortedCount = findEndOfTies(nextItem, prefixEnd);
+            if (!isMutationNeeded && sortedCount - nextItem == 1)
+                prefetchedCount = Math.max(prefetchedCount, sortedCount);
             while (prefetchedCount < sortedCount) prefetchItems();
             if (sortedCount - nextItem > 1) sortTies(nextItem, sortedCount, 1);
         }

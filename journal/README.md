@@ -96,6 +96,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [What a log entry costs](entry-cost.md) | An interval in proportion to the throughput, and compression only where it pays |
 | [The store at 600,000 tasks/s](store-throughput.md) | Columns in the log, no young rows, and two more threads for a leader |
 | [The store's CPU and bytes per task](store-cost.md) | Cache misses, compression of the log, and a design for the archive |
+| [The state machine's cost with many shards](state-cost.md) | Prefetching per log entry, and ranges that need no iterator |
 | [The archive's CPU and bytes per task](archive-cost.md) | Leaves in columns, direct I/O, and fewer merges |
 | [A week of task keys](retention.md) | The rows of finished tasks |
 | [Transport and the store's request path](transport.md) | Connections between nodes |

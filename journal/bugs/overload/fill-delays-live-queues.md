@@ -21,7 +21,18 @@ Found by an independent tester (a model) with `bench backlog`: while 5 million t
 
 **A related bug,** which the simulation found on seed 56: an enqueue with a timeout of 63 ms yielded behind a fairness key's backlog until it was refused. A flow now yields only while all of its callers wait for at least 1 s.
 
-**Cost.** A fill beside live queues is slower. Rows stay in the buffers for one buffer's time less, so a few more reach RocksDB. `NodeState` has a further field.
+**Measurements.** Three replicas with three groups, one broker and the generator shared 6 cores and the disk of a busy host. Each row is one run of `bench backlog --tasks 360000 --payload-bytes 4096 --slots 2000`. The run of 5 million tasks was not repeated.
+
+| The limit | Build | Fill (tasks/s) | Live dispatch before the fill: p50, p99 (ms) | During it |
+|---|---|---|---|---|
+| The disk: 12,000/s offered, and a patch capped RocksDB at 8 MiB/s per group | Before | 7,640 | 7, 23 | 52, 3,629 |
+| | After | 7,680 | 3, 17 | 7, 42 |
+| The cores: 30,000/s offered | Before | 26,100 | 2, 7 | 44, 194 |
+| | After | 17,800 | 3, 11 | 14, 68 |
+
+With two brokers on those cores, the p99 was 305 ms before, and 122 to 223 ms in three runs after. `cluster up` then reserves no heap, and in the one run with a log of them, the brokers' collections took up to 275 ms.
+
+**Cost.** If the cores are the limit, a fill beside live queues is a third slower. Rows stay in the buffers for one buffer's time less, so [a tenth more](../../state-cost.md) reach RocksDB. `NodeState` has a further field.
 
 **What remains.** Tasks that wait behind a few ordering keys do not count as a backlog, and only the leader's disk is watched. PostgreSQL gives no such signal.
 

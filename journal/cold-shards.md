@@ -49,6 +49,9 @@ primitive fields, the sets of partitions have no entry objects, and the window o
 **The scan for `ackWatermark`.** `GetQueue` scanned the body rows for the oldest unfinished task, at 50 to 90 µs in the store. The checker's samples made that 0.014 scans per task.
 The owner now skips the scan if it has counted all unfinished tasks of the partition among the combined ones.
 
+One later run of a sixth of `peak`, on 6 cores of a busy host and with a profiler, had no mutation of the resident index and no scan of bodies. A task took 1.2 commits, 6.5 mutations, 0.97 kB,
+0.02 point reads and 0.012 scans, and 31 µs of its owner. That build also had other changes, and no run of real processes compares these changes alone.
+
 ## Costs and failures
 
 **With four queues and 300 tasks per step, a task costs 6% more:** 7.1 µs before the first change, and 7.5 after it. Each message is copied once more, and cached objects are preloaded.

@@ -32,3 +32,8 @@ CPU times are the differences of `/proc/PID/task/*/schedstat` over 15 s. The pha
 **Why the last were last.** The load is continuous and even, so no machine is last. Each broker paused for 30 to 47 ms every 2 to 4 s, and the generator's busiest loop was saturated.
 
 The machines were busy, so each part got less to do. No part had a hot spot, and each of the four (gateways, owners, replication and the store's state) had to halve.
+
+## Separate machines
+
+**Question for borrowed machines.** One host shares its caches, disk and network stack among the three machines and the generator. With three machines of 8 cores and separate generators, where 0.5.0 completed
+under 100,000 tasks/s: what rate holds now, where does the time go, and what do the loss and the return of a machine cost?

@@ -11,6 +11,8 @@ import io.fenceq.store.ReadOperation;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store reads of a drain, by a broker that has none of the tasks in memory. */
 class BacklogTest {
@@ -58,13 +60,16 @@ class BacklogTest {
         }
     }
 
-    @Test
-    void cachesOnlyTheOrderingKeysAtTheFrontOfABacklog() {
+    /** Behind an old task, new ones get ordinary rows at once. Otherwise they stay in memory until they are split. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 299})
+    void cachesOnlyTheOrderingKeysAtTheFrontOfABacklog(int lastOldIndex) {
         var cachingBroker = new SingleBroker(createOptions(/* cacheBytes= */ 64 << 20));
         cachingBroker.createQueue("charges", "");
-        for (int index = 0; index < 300; index++)
+        for (int index = 0; index < 300; index++) {
             cachingBroker.enqueueTasks("charges", "account-" + index, "charge-" + index);
-        cachingBroker.advanceMillis(CombinedTasks.MAX_WAIT_MILLIS + 1_000);
+            if (index == lastOldIndex) cachingBroker.advanceMillis(CombinedTasks.MAX_WAIT_MILLIS + 1_000);
+        }
         cachingBroker.takeReads();
 
         cachingBroker.enqueueTasks("charges", "account-0", "refund-0");

@@ -470,6 +470,21 @@ class CombinedTaskTest {
     }
 
     @Test
+    void writesALargePayloadOnceAlthoughATakeoverSplitsItsTask() throws TextFormat.ParseException {
+        broker = new SingleBroker(BrokerOptions.getDefaults());
+        enqueueForIdleWorker();
+        String payload = "x".repeat(2_000);
+        leaseAtEnqueue(2, payload);
+        assertEquals(3, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+
+        replaceOwner(SingleBroker.OPTIONS.scaleLimits(1.0 / 4096));
+
+        assertEquals(TaskState.LEASED, broker.getTask("q", "payout-0").getState());
+        assertEquals(2, Collections.frequency(listStoredTables(), LEASED_INDEX));
+        assertEquals(List.of(RowKeys.BODY, RowKeys.BODY), listTablesWithValuesOfSize(payload.length()));
+    }
+
+    @Test
     void splitsEachPageOfATakeoverBeforeItReadsTheNext() throws TextFormat.ParseException {
         leaseAtEnqueue(9, "x");
 

@@ -73,7 +73,7 @@ shows what was promoted last, and references from it into the young generation s
 
 **Wrong guess:** that waiting tasks and leases were promoted. They were 0.3%.
 
-The pool now has 14 size classes under one limit, and each survivor space is a sixteenth of the young generation instead of an eighth. With these and the owner's smaller rows and fewer objects, the same slice at its full rate
+The pool now has 14 size classes under one limit, and each survivor space is a sixteenth of the young generation instead of an eighth. With these and the owner's smaller rows and fewer objects, the same sixth of `peak` at its full rate
 paused for 7 to 18 ms every 4.8 s and promoted about 1 MB/s; before, it paused for 32 to 147 ms every 3.5 s on a busier host. Neither change was measured alone.
 
 The parallel collector stays. One run with ZGC and compact object headers lost 14 cores to steal, and shows only that its threads took 7 µs per task, against 1 to 2.

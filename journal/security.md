@@ -66,5 +66,6 @@ guessed task key exists. Keeping the queue ID would not hide the difference betw
 
 An independent tester (a model) ran an application with Logback's default level, DEBUG. gRPC's frame logger then wrote every HTTP/2 frame, with the bearer token and the payloads.
 gRPC creates that logger for each connection and has no option for it. Advising a log level would have left the default unsafe, and replacing the logger inside a connection needs several private fields.
-The SDK now has [no frame logger](client-http2.md). Until then, `FrameLogFilter` did this: it wraps the logger factory of gRPC's shaded Netty, and reports that one logger as disabled on the SDK's own threads. It is installed again before each connection, because an application can [replace the factory](bugs/sdks/frame-log-after-replaced-factory.md).
+So the first fix wrapped the logger factory of gRPC's shaded Netty, and reported that one logger as disabled on the SDK's own threads. The wrapper was installed again before each connection, because an application can [replace the factory](bugs/sdks/frame-log-after-replaced-factory.md).
+The SDK now has [no frame logger](client-http2.md), and needs no wrapper.
 The nodes raise only the level of `io.fenceq`, and the TypeScript SDK uses no library that logs. The test is `SecureClusterTest.javaSdkLogsNoPayloadHeaderOrTokenAtAnyLevel`.

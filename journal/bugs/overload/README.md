@@ -3,7 +3,7 @@
 Admission control, throttling and the limits on heap and disk. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
 - [A burst of unread streams exhausted a broker's heap](unread-stream-flood.md)
-- [A fill that outpaced the disk stopped every queue](write-stall-during-fill.md)
+- [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)
 - [A backlog's fill delayed live queues](fill-delays-live-queues.md)
 - [A replay of known task keys was throttled like retries](replay-throttled-as-retries.md)
 - [A surviving broker ran out of heap](owner-memory-after-takeover.md)

@@ -1,4 +1,4 @@
-# A fill that outpaced the disk stopped every queue
+# A fill that outpaced the disk stopped every queue (partly open)
 
 Found by a developer (a model) with `bench backlog`.
 
@@ -21,7 +21,7 @@ bin/fenceq bench backlog --data-dir DIR --tasks 800000 --payload-bytes 2560 --fi
 
 **Cost.** Commits slow down before the last buffer is full, which can lower the rate of a fill.
 
-**What remained.** The first long wait has no estimate, so most of the buffer is used too early. Admission control also has a minimum window, and takes a lasting delay for a slow store;
+**What remains.** The first long wait has no estimate, so most of the buffer is used too early. Admission control also has a minimum window, and takes a lasting delay for a slow store;
 that is the likely reason why the lower cap gained nothing. Brokers now [hold back the fill](fill-delays-live-queues.md) before the pacer starts.
 
 **Tests.** `WriteBehindQueueTest.delaysAnEntryBeforeTheLastBufferIsFull` and `ApplyPacerTest`, whose `knownIssueSpreadsTheFirstLongWaitOverAllEntries` is an expected failure.

@@ -50,6 +50,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Priorities](priorities.md) | Urgent queues first, and inheritance along an ordering key |
 | [Concurrency limits](concurrency-limits.md) | An exact limit on leased tasks over all partitions |
 | [Overload](overload.md) | The earlier designs of admission control |
+| [Backpressure after a stall](stall-backpressure.md) | Why the backlog of a short stall waits in the producers |
 | [Retry storms on many streams](retry-storms.md) | Taking back flow-control windows, and resuming streams in turn |
 | [Admission control](admission-control.md) | Fair queueing by cost, and three designs of its window |
 | [Tasks that wait](waiting-tasks.md) | Why waiting tasks and long leases keep their combined rows, and a takeover adopts them |

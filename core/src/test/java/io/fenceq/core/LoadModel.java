@@ -55,7 +55,9 @@ final class LoadModel implements Clock {
 
     private static final int SHARD_COUNT = 8;
     private static final int SLOT_COUNT = 2_000;
-    private static final String BATCH_KEY = "batch";
+    /** The latency of the tasks whose keys start with this is not measured. */
+    static final String BATCH_KEY = "batch";
+
     private static final BrokerOptions OPTIONS = new BrokerOptions(
             /* idBlockSize= */ 1 << 20,
             /* maxBatchBytes= */ 1 << 20,
@@ -195,7 +197,11 @@ final class LoadModel implements Clock {
     /** Runs the loads, whose measurements then describe this period. */
     void runSeconds(int seconds) {
         for (Load load : loads) load.resetMeasurements();
-        for (long endNanos = nowNanos + seconds * SECOND; nowNanos < endNanos; nowNanos += STEP_NANOS) {
+        runMillis(1_000L * seconds);
+    }
+
+    void runMillis(long millis) {
+        for (long endNanos = nowNanos + millis * MILLISECOND; nowNanos < endNanos; nowNanos += STEP_NANOS) {
             for (Load load : loads) load.enqueueDueTasks();
             do {
                 while (hasDueEvent()) actionsByNanos.pollFirstEntry().getValue().forEach(Runnable::run);

@@ -37,6 +37,8 @@ final class InputScheduler {
     private static final double TARGET_GROWTH_FACTOR = 1.25;
     private static final int MIN_PENDING_LIMIT = 256;
 
+    final StallBackpressure stallBackpressure;
+
     private final Context context;
     private final PauseDetector pauses;
     private final LongSupplier pendingTaskCount;
@@ -60,6 +62,7 @@ final class InputScheduler {
         this.context = context;
         this.pauses = pauses;
         this.pendingTaskCount = pendingTaskCount;
+        stallBackpressure = new StallBackpressure(context, pendingTaskCount);
         roundTimer = context.timers.create(this::runRound);
     }
 
@@ -73,6 +76,7 @@ final class InputScheduler {
 
     /** {@code wastedTasks} includes {@code retriedDuplicates}. */
     void recordTasks(int successes, int wastedTasks, int retriedDuplicates) {
+        if (successes > 0) stallBackpressure.recordSuccess();
         if (!isActive && wastedTasks == 0) return;
         if (!isActive) roundTimer.scheduleWithin(ROUND_NANOS);
         isActive = true;

@@ -13,6 +13,7 @@ import io.fenceq.protocol.v1.Response;
  *
  * <p>Received requests are still read at once. If they waited in a full window, their callers would time out before any
  * of them had started. If many streams retry, the {@link InputScheduler} also suspends them.
+ * It also applies the limit of {@link StallBackpressure}.
  */
 final class InputThrottle {
     static final int THROTTLED_WINDOW_BYTES = 64 << 10;
@@ -142,6 +143,7 @@ final class InputThrottle {
 
     /** Returns false if an enqueue that arrives now must be refused unread. The caller does not record that refusal. */
     boolean admitEnqueue() {
+        updateWindow();
         if (state == State.OPEN || isSuspended()) return state == State.OPEN;
         if (scheduler.getNanos() < stateEndNanos) {
             if (state == State.RESUMED) setState(State.DISCARDING, DISCARDING_NANOS);
@@ -183,6 +185,9 @@ final class InputThrottle {
         int newWindowBytes = isPaused || isSuspended()
                 ? 0
                 : remainingThrottledChecks > 0 ? THROTTLED_WINDOW_BYTES : Integer.MAX_VALUE;
+        // The buffer of a client that retries after its own timeout would fill with tries that nobody awaits.
+        if (!isDisabled && (hasClientClock || !hasRetried))
+            newWindowBytes = Math.min(newWindowBytes, scheduler.stallBackpressure.updateWindowBytes());
         if (newWindowBytes == windowBytes) return;
         windowBytes = newWindowBytes;
         link.limitInputWindow(windowBytes);

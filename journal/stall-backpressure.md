@@ -1,0 +1,31 @@
+# Backpressure after a stall
+
+## Problem
+
+One broker and one store node carried 70% of their capacity on 2,000 Zipf queues, and the store stopped for 2 s. The busiest queue's tasks then waited for 10.9 s in 0.5.0, and still for 7.0 s with [turns by age](turns-by-age.md).
+
+The stall's 95,000 enqueues do not fit into the 16,384 that may wait at an owner, so most are refused. A retry counts as a new arrival, and the busiest queues are refused first. Some of their tasks therefore succeed only when
+the whole backlog has gone, which takes 2 s / (1 - 0.7) = 6.7 s.
+
+## Options
+
+The first three rows are from `LoadModel`, with 469 queues and a limit of 2,048 waiting enqueues.
+
+| Option | Longest wait | Decision |
+|---|---|---|
+| No change | 6.1 s | |
+| A refusal makes a queue bulk work only during a flood | 5.9 s | Rejected. A backlog's fill also fell to 70% of the store's capacity, where `SaturationTest` requires 85%. |
+| Also keep the normal limit on its wait | 5.8 s | Rejected. The busiest queue did better, but the next ones took its place. |
+| More memory for waiting enqueues | | Not built. It would have to grow with the rate and with the stall. |
+| Remember when each refused task key first arrived | | Not built. Three throttles in the gateway and the owner would have to use that age. |
+| Close the streams' flow-control windows | 3.0 s on real processes | Chosen (`StallBackpressure`). The backlog waits in the producers, in order and at no cost to the broker. |
+
+**Wrong guess:** that the demotion of a refused queue was the cause. No order at the owner helps the enqueues that it has refused.
+
+The figures of 7.0 and 3.0 s are one run each, with the servers on 3 cores of a busy host and the load on 3 others. The second build also kept waiting tasks in their combined rows, and that gain was not separated.
+Refusals fell from 580,000 to 69,000.
+
+## Cost
+
+Flow control cannot tell queues apart. So it applies only after a stall, and for at most five times its length. For that long, a flood can delay the other queues of its own stream.
+A window of 256 KiB also limits a stream with a round trip of 40 ms to 6 MB/s meanwhile. Streams of workers and those that are known to retry after their own timeouts are exempt, and unary calls have no such window.

@@ -116,3 +116,17 @@ Frames between brokers per task, by `LocalityProbe` with 12 brokers, 96 workers 
 **Wrong guess:** that the backlog of a cold start caused it, which the second row addresses. That row is kept for backlogs, and its gain there was not isolated. Requesting once instead of twice the
 recent use raised the second commits of a model of `reference` across zones from 0.5 to 1.7%, which would show in its p99. `--batch-millis 4` raised the completions of the saturated cluster only from 155,000
 to 170,000 tasks/s, because a link carried less than one frame per interval. With all changes they were 269,000.
+
+## Longer turns per worker gained nothing
+
+Most hand-outs of `peak` leave in a packet of their own, so a pull was given up to 8 consecutive tasks, and at most half of a worker's slots. One broker on a virtual clock, with 3,330 workers in 20 pools and 16,667 tasks/s, gave:
+
+| Batches of | Frames per task, before and after | Busy slots of a task's worker |
+|---|---|---|
+| 1 ms | 0.69, 0.73 | 2.3, 3.8 |
+| 4 ms | 0.45, 0.43 | 2.5, 3.7 |
+
+Tasks that are ready together already share a pull, so the floor is one frame per pool and batch. The smaller pulls also doubled their number. The change was dropped.
+
+In a sixth of `peak` on 6 cores of a busy host, a task cost 0.07 to 0.12 pulls and under 0.006 credit requests, offers and announcements each. About 1% of the tasks or fewer missed their prefetched credit,
+but up to 32% while the host stalled. None of these counts was worth a change of the protocol.

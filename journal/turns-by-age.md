@@ -38,3 +38,8 @@ That was rejected by reasoning.
 
 The credits that wait for a [missed turn](../docs/dispatch.md#missed-turns) remain. A position does not help if the permit expires before the next credit arrives.
 With one held credit per pull, two rate-limited queues each got only 1 of 16 tasks of a worker that polls for 8, so a pull now keeps a credit for each.
+
+## Cost
+
+In a sixth of `peak` on 6 cores of a busy host, at 12,000 tasks/s, the owner's dispatch took 3.5 µs per task before, and 4.3 µs with the first version (one profile each, of about 200 samples).
+It was back at 3.3 µs once a task skipped the empty sets of announcements and loading partitions. The only subscription of a selector now also stays active, which was not measured.

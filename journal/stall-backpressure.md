@@ -25,6 +25,11 @@ The first three rows are from `LoadModel`, with 469 queues and a limit of 2,048 
 The figures of 7.0 and 3.0 s are one run each, with the servers on 3 cores of a busy host and the load on 3 others. The second build also kept waiting tasks in their combined rows, and that gain was not separated.
 Refusals fell from 580,000 to 69,000.
 
+## It does not help the Java SDK
+
+In a sixth of `peak` on 6 cores of a busy host, all store nodes were stopped for 2 s. The longest waits were 7.5 and 6.4 s with the backpressure, and 6.0 and 5.2 s without it. Refusals did not fall: 68,000 against 54,000 to 64,000.
+The likely cause is that its many streams had already been granted more than an owner lets wait, but that was not shown. Streams that ask for route hints are therefore exempt. Their SDK sends its oldest calls first, but still backs off for 1 to 2 s once its retry budget is used up.
+
 ## Cost
 
 Flow control cannot tell queues apart. So it applies only after a stall, and for at most five times its length. For that long, a flood can delay the other queues of its own stream.

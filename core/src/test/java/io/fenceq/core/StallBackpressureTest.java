@@ -56,6 +56,17 @@ class StallBackpressureTest {
     }
 
     @Test
+    void keepsTheWindowOfAClientThatOrdersItsRetries() {
+        producer.stream.onFrame(
+                ClientFrame.newBuilder().setRequestsRouteHints(true).build());
+        model.stallStoreMillis(2_000);
+
+        producer.runMillis(1_500);
+
+        assertEquals(List.of(), producer.windowLimits);
+    }
+
+    @Test
     void refusesAnOverloadOnceTheTimeForCatchingUpHasPassed() {
         producer.tasksPerStep *= 5;
         model.stallStoreMillis(400);

@@ -151,6 +151,7 @@ final class ClientStream implements SessionStream, ClientListener {
         }
         if (frame.getRequestsRouteHints() && producerHints == null) {
             producerHints = new ProducerHints(this, principal, gateway);
+            inputThrottle.recordRoutingClient();
         }
         if (session == null && splitFrame.workerTimeMillis != 0) inputThrottle.recordClientClock();
         callerStatus.transitMillis =

@@ -55,6 +55,7 @@ final class InputThrottle {
     private int windowBytes = Integer.MAX_VALUE;
     private boolean isDisabled;
     private boolean hasClientClock;
+    private boolean isRoutingClient;
 
     /** Whether the stream has repeated a recent task, or has been throttled. Until then, its duplicates are a replay. */
     private boolean hasRetried;
@@ -87,6 +88,11 @@ final class InputThrottle {
     /** The SDKs send their clock, and have a retry budget. Their duplicates are a replay, which needs the full window. */
     void recordClientClock() {
         hasClientClock = true;
+    }
+
+    /** An SDK that routes its enqueues also sends its oldest ones first. {@link StallBackpressure} would only delay those. */
+    void recordRoutingClient() {
+        isRoutingClient = true;
     }
 
     void recordResponse(Request request, Response response) {
@@ -186,7 +192,7 @@ final class InputThrottle {
                 ? 0
                 : remainingThrottledChecks > 0 ? THROTTLED_WINDOW_BYTES : Integer.MAX_VALUE;
         // The buffer of a client that retries after its own timeout would fill with tries that nobody awaits.
-        if (!isDisabled && (hasClientClock || !hasRetried))
+        if (!isDisabled && !isRoutingClient && (hasClientClock || !hasRetried))
             newWindowBytes = Math.min(newWindowBytes, scheduler.stallBackpressure.updateWindowBytes());
         if (newWindowBytes == windowBytes) return;
         windowBytes = newWindowBytes;

@@ -49,7 +49,16 @@ Single runs of a sixth of `peak` on 6 cores of a busy host, with one gateway thr
 | One flush per connection, and an interval of 1.15 ms; profiled | 32.5 | 35.3 | 19% |
 | With the preference for recent connections; profiled | 29.3 | 36.9 | 13% |
 
-With all changes, the sockets of 333 workers' connections counted 0.21 packets per task for hand-outs and heartbeats together, 0.94 from the workers, and 0.49 acknowledgments to them.
+One pair of runs in sequence, with the same generator and 1.1 and 1.5 cores of steal. *After* also has the changes of the owner and the store.
+
+| | Before | After |
+|---|---|---|
+| Gateway, and of that in the kernel (µs per task) | 37.9; 16.5 | 26.5; 10.7 |
+| Packets with data to workers, per task | 0.63 | 0.19 |
+| Acknowledgments to workers | 0.40 | 0.48 |
+| Packets with data from workers | 1.04 | 0.95 |
+
+**The goal of 19 µs is missed.** A third of `reference` showed no gain: its gateways took 78 µs per task at a median latency of 2.7 ms, against 68 µs before at 7.0 ms, when more steal made the batches larger.
 
 **What stands in the way.** A completion leaves its worker when its handler ends, so it has its own packet. The gateway reads 0.7 times per task, and every second packet costs it an acknowledgment.
 Those system calls are a sixth of its time, and Netty's path for a read about as much. Fewer connections would need an uneven use of the workers. On `reference`, each worker has its own connection, so a task keeps

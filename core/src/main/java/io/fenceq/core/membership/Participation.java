@@ -162,7 +162,10 @@ final class Participation {
     private void delayJoin() {
         joinDelayNanos += JOIN_STEP_INTERVAL_NANOS;
         stepTimer.scheduleWithin(JOIN_STEP_INTERVAL_NANOS);
-        if (++delayedCheckCount % DELAYED_CHECKS_PER_RETURNED_STEP != 0 || !canOthersTakeShards()) return;
+        // A shard that a lagging thread has not opened serves nobody, and its checks are late too.
+        boolean isLoadingLate = ++delayedCheckCount == 1 && membership.isLagging() && membership.isLoadingShards();
+        boolean isReturnDue = isLoadingLate || delayedCheckCount % DELAYED_CHECKS_PER_RETURNED_STEP == 0;
+        if (!isReturnDue || !canOthersTakeShards()) return;
         withheldStepCount = Math.min(Placement.STEP_COUNT, withheldStepCount + computeStepsPerInterval());
         membership.publishWithheldSteps(withheldStepCount);
     }

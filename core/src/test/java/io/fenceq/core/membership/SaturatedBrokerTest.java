@@ -53,10 +53,12 @@ class SaturatedBrokerTest {
         startCluster(seed, 90_000, 90_000);
         Broker joining = addBroker(seed, 90_000);
         runSeconds(1);
-        assertFalse(joining.listShards().isEmpty());
+        int shardCount = joining.listShards().size();
 
         joining.stepsPerIteration = 8;
-        runSeconds(15);
+        runSeconds(1);
+        assertTrue(joining.listShards().size() < shardCount);
+        runSeconds(14);
         assertEquals(List.of(), joining.listShards());
 
         joining.stepsPerIteration = 1;
@@ -194,7 +196,7 @@ class SaturatedBrokerTest {
 
         @Override
         public boolean isAnyLoading() {
-            return false;
+            return stepsPerIteration > 1;
         }
 
         @Override

@@ -21,6 +21,25 @@ saturated threads used at most 65% of a core, because they waited for one. A flo
 **The catch-up's limit ends when the group has committed nothing for 250 ms.** That one condition covers an idle group, a second follower that has died, and one whose disk has stalled.
 Requests are delayed, and not responses, because a delayed acknowledgment could outlive the disk that gave it.
 
+## On real processes
+
+Three brokers and three store nodes ran on 5 cores of a busy host, with 12,000 tasks/s of a small `peak`. One machine was killed, and returned after 15 s on a single core, without a warm-up.
+It was later drained as slow in the runs whose logs were read. Each figure is one run, and all passed their history's check.
+
+| Build | Longest wait after the failure (s) | After the return (s) |
+|---|---|---|
+| Before | 2.4; 5.2 | 7.8; 8.3 |
+| The join waits for admission | 3.1; 5.3 | 7.0; 8.5 |
+| Also for a late heartbeat timer | 2.2; 5.6 | 4.4; 7.1 |
+| **And shards that it has not opened are returned at once** | 2.5; 3.4 | **1.9; 1.0** |
+
+The goal for a return is 1 s. The full `peak` was not run.
+
+- **The catch-up's limit showed no gain.** In a replay of 80,000 tasks/s to one group, a follower returned after 8 s. It caught up in 20 s instead of 5, and the worst 3 s had a write p99 of 57 ms instead of 60; one run each.
+  All replicas shared 6 cores, so the cold JVM's compiler delayed the others either way.
+- **A saturated broker gave two shards away** when it shared a core with four busy loops. That run had a backlog from its start, so it shows no gain either.
+- The condition on leadership has only its unit test.
+
 ## What failed, and what was rejected
 
 - **Only pausing the join.** The broker stayed one step above its capacity, so its backlog kept growing. In `SaturatedBrokerTest`, with a broker at a fifth of its speed for 20 s, the longest wait was 4.3 to 7.8 s

@@ -49,6 +49,9 @@ final class BulkWindow {
     /** Whether queues with refusals may fit at full throughput. Only the total window then limits them. */
     boolean isCatchingUp;
 
+    /** Counts enqueues, whatever their cost. */
+    private final PeakThroughput peakEnqueues = new PeakThroughput();
+
     private double size = INITIAL_SIZE;
     private double baseNanos;
 
@@ -120,6 +123,7 @@ final class BulkWindow {
         double weight = Math.min(MAX_WEIGHT, (double) (nowNanos - sample.startNanos) / AVERAGING_NANOS);
         bulkEnqueueCount += sample.bulkEnqueueCount - weight * bulkEnqueueCount;
         regularCount += sample.regularCount - weight * regularCount;
+        peakEnqueues.recordStart(sample.bulkEnqueueCount + sample.regularCount, nowNanos);
         double latencyNanos = sample.getMeanNanos();
         if (baseNanos == 0) baseNanos = latencyNanos;
 
@@ -157,10 +161,16 @@ final class BulkWindow {
         baseNanos += weight * (Math.min(latencyNanos, 2 * baseNanos) - baseNanos);
     }
 
+    /** Returns {@link #bulkEnqueueCount} at full throughput. By the actual count, a low target would prevent the majority that raises it. */
+    private double estimateUnlimitedBulkCount() {
+        if (bulkEnqueueCount <= regularCount) return bulkEnqueueCount;
+        return Math.max(bulkEnqueueCount, peakEnqueues.getCostPerNano() * AVERAGING_NANOS - regularCount);
+    }
+
     private double computeTargetNanos(boolean hasRegularWork, TotalWindow total) {
         double minNanos = Doubles.max(BASE_FACTOR * baseNanos, baseNanos + jitterNanos, MIN_TARGET_NANOS);
         double maxNanos = Math.max(minNanos, total.lowerTarget(2 * total.getBaseLatencyNanos() + BATCHING_NANOS));
-        double majority = Math.max(1, bulkEnqueueCount / (BULK_MAJORITY * Math.max(1, regularCount)));
+        double majority = Math.max(1, estimateUnlimitedBulkCount() / (BULK_MAJORITY * Math.max(1, regularCount)));
         double targetNanos = majority * majority * minNanos;
         isYielding = hasRegularWork && !isCatchingUp && targetNanos <= maxNanos;
         // Stalls delay regular work whatever the size is.

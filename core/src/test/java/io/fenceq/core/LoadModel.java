@@ -26,6 +26,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.Subscription;
+import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Member;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Store;
@@ -38,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -52,6 +54,14 @@ final class LoadModel implements Clock {
     private static final long CHECKPOINT_NANOS = 2 * SECOND;
 
     private static final long BUFFERED_DISK_NANOS = 3 * SECOND;
+    private static final Set<Byte> TASK_TABLES = Set.of(
+            RowKeys.TASK,
+            RowKeys.COMBINED_TASK,
+            RowKeys.BODY,
+            RowKeys.KEY,
+            RowKeys.SUCCESSOR,
+            RowKeys.FAIR_READY,
+            RowKeys.TIMER);
 
     private static final int SHARD_COUNT = 8;
     private static final int SLOT_COUNT = 2_000;
@@ -91,6 +101,7 @@ final class LoadModel implements Clock {
     private long diskNanosPerBody;
     private long diskBusyUntilNanos;
     private boolean isWriterBehind;
+    private boolean chargesEveryMutation;
     private long replyStallNanos;
     private long replyPeriodNanos = SECOND;
 
@@ -164,6 +175,14 @@ final class LoadModel implements Clock {
     void stallRepliesPeriodically(long stallMillis, long periodMillis) {
         replyStallNanos = stallMillis * MILLISECOND;
         replyPeriodNanos = periodMillis * MILLISECOND;
+    }
+
+    /**
+     * Makes each put and delete of a task, its body, its ordering key or its index entries cost half a row, and the record of an
+     * unfinished task a whole one. A combined task costs what it did, and one with ordinary rows 2.75 times as much, as on a cluster.
+     */
+    void chargeEveryMutation() {
+        chargesEveryMutation = true;
     }
 
     /** As on PostgreSQL, a write of a task row that a checkpoint has seen costs {@code rowCount} further rows. */
@@ -242,6 +261,8 @@ final class LoadModel implements Clock {
                 public void put(byte[] key, byte[] value, long expiresAtMillis) {
                     boolean isTaskRow = key[0] == RowKeys.TASK || key[0] == RowKeys.COMBINED_TASK;
                     long nanos = rowNanos * ((isTaskRow ? 1 : 0) + (value.length >> 10));
+                    if (isTaskRow && expiresAtMillis != Mutations.NEVER_EXPIRES) nanos -= getMutationNanos(key);
+                    else if (!isTaskRow) nanos += getMutationNanos(key);
                     storeBusyUntilNanos += isResent ? nanos / 2 : nanos;
                     if (diskNanosPerBody > 0 && key[0] == RowKeys.BODY && !isResent) {
                         diskBusyUntilNanos = Math.max(diskBusyUntilNanos, nowNanos) + diskNanosPerBody;
@@ -255,11 +276,19 @@ final class LoadModel implements Clock {
                 }
 
                 @Override
-                public void delete(byte[] key) {}
+                public void delete(byte[] key) {
+                    storeBusyUntilNanos += isResent ? getMutationNanos(key) / 2 : getMutationNanos(key);
+                }
             });
         }
         lastReplyNanos = Math.max(lastReplyNanos, storeBusyUntilNanos + drawRoundTrip());
         return lastReplyNanos - nowNanos;
+    }
+
+    private long getMutationNanos(byte[] key) {
+        if (!chargesEveryMutation) return 0;
+        boolean isStateIndex = key[0] >= RowKeys.STATE_INDEX && key[0] <= RowKeys.getStateTable(TaskState.SCHEDULED);
+        return isStateIndex || TASK_TABLES.contains(key[0]) ? rowNanos / 2 : 0;
     }
 
     private static void invokeMethod(Method method, Store store, Object[] arguments) {

@@ -1,5 +1,6 @@
 package io.fenceq.core;
 
+import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -37,6 +38,44 @@ class SaturationTest {
         model.runSeconds(1);
         assertEquals(0, load.refusedCount);
         assertTrue(load.getDispatchP99Millis() < 25, "p99Millis=" + load.getDispatchP99Millis());
+    }
+
+    /** In each case, many tasks of the overload wait for a slot or for their ordering key. */
+    @ParameterizedTest(name = "slotCount={0}, workMillis={1}, keyCount={2}")
+    @CsvSource({"400, 50, 0", "2000, 0, 300"})
+    void completesFourFifthsOfItsCapacityAlthoughEveryMutationIsCharged(int slotCount, int workMillis, int keyCount) {
+        Load load = startOverload(slotCount, workMillis, keyCount);
+        model.runSeconds(8);
+
+        assertRateAtLeast(0.8 * ROWS_PER_SECOND / 2, load.handOutCount, 8);
+    }
+
+    /** So few slots or keys serve half of the capacity only while the store has no queue. */
+    @ParameterizedTest(name = "slotCount={0}, keyCount={1}")
+    @CsvSource({"32, 0", "2000, 20"})
+    void recoversFromAnOverloadWithFewSlotsOrKeys(int slotCount, int keyCount) {
+        Load load = startOverload(slotCount, 0, keyCount);
+        model.runSeconds(8);
+        load.tasksPerSecond = ROWS_PER_SECOND / 4;
+        model.runSeconds(5);
+        model.runSeconds(2);
+
+        expectFailure("expected a rate", () -> assertRateAtLeast(0.9 * load.tasksPerSecond, load.handOutCount, 2));
+    }
+
+    /** Runs the first 4 s of three times the capacity. */
+    private Load startOverload(int slotCount, int workMillis, int keyCount) {
+        model.chargeEveryMutation();
+        model.setRoundTripMillis(2, 2);
+        Load load = model.addLoad("load", 4).startWorker(slotCount);
+        load.workMillis = workMillis;
+        load.orderingKeyCount = keyCount;
+        load.tasksPerSecond = ROWS_PER_SECOND / 4;
+        model.runSeconds(2);
+        assertRateAtLeast(0.9 * load.tasksPerSecond, load.handOutCount, 2);
+        load.tasksPerSecond = 3 * ROWS_PER_SECOND / 2;
+        model.runSeconds(4);
+        return load;
     }
 
     /** With this much jitter, only a high latency keeps the store busy. An enqueue writes one row, and a hand-out two. */

@@ -8,6 +8,7 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [A replay of known task keys was throttled like retries](replay-throttled-as-retries.md)
 - [A surviving broker ran out of heap](owner-memory-after-takeover.md)
 - [A takeover copied every leased payload before it served](takeover-copies-leased-payloads.md)
+- [An overload halved the throughput](overload-halves-throughput.md)
 - [A takeover loaded all combined rows at once](takeover-loads-all-combined-rows.md)
 - [A throughput collapse that remains](open-throughput-collapses.md)
 - [Admission control missed its limits on some seeds](admission-control-seeds.md)

@@ -4,6 +4,8 @@ Several structures of 0.5.0 grew outside every budget. The rejected options belo
 
 ## Combined rows
 
+A new owner now [adopts](waiting-tasks.md) these rows, and converts only those that exceed its budgets.
+
 | Option | Verdict |
 |---|---|
 | Serve first, and convert in the background | Rejected. The rows are keyed by task ID, so no enqueue can rule out a duplicate or a busy ordering key before all of them are read. |

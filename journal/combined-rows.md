@@ -28,6 +28,8 @@ was 230,000 tasks/s at 43 µs per task. With both it was 280,000 at 31 µs. **Th
 
 ## Tasks that wait
 
+The limits of this section were [removed later](waiting-tasks.md).
+
 The first version covered only a task that was leased in the commit of its enqueue, as the only task of its key. A successor wrote about 14 mutations and split its predecessor too,
 and a ready task that missed its commit wrote 12. Both become common exactly when a cluster is busy, so a task cost more the nearer the cluster came to its limit.
 

@@ -1,6 +1,7 @@
 package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.TextFormat;
@@ -416,6 +417,23 @@ class CombinedTaskTest {
         assertEquals(TaskState.LEASED, broker.getTask("q", "charge").getState());
         assertEquals(9, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
         assertEquals(11, Collections.frequency(listStoredTables(), LEASED_INDEX));
+    }
+
+    @Test
+    void takesOverAFewLeasesWithOneScanPerShard() throws TextFormat.ParseException {
+        broker = new SingleBroker(BrokerOptions.getDefaults());
+        enqueueForIdleWorker();
+        leaseAtEnqueue(9, "x");
+        broker.takeReads();
+
+        broker.restart();
+        broker.getTask("q", "charge");
+
+        List<ReadOperation> scans = broker.takeReads().stream()
+                .filter(read -> read instanceof ReadOperation.Scan scan && TASK_TABLES.contains(scan.fromKey()[0]))
+                .toList();
+        assertFalse(scans.isEmpty());
+        assertEquals(scans.stream().map(ReadOperation::shard).distinct().count(), scans.size());
     }
 
     @Test

@@ -57,9 +57,10 @@ public final class Preloader {
         children.addAll(items.size() <= CHUNK_SIZE ? items : items.subList(0, CHUNK_SIZE));
     }
 
-    /** Reads the length and the first cache lines of {@code bytes}, after which the processor prefetches the others. */
-    public static int preloadBytes(byte[] bytes) {
-        int lastIndex = bytes.length - 1;
+    /** Reads the first cache lines of the first {@code length} bytes, after which the processor prefetches the others. */
+    public static int preloadBytes(byte[] bytes, int length) {
+        // With bytes.length, each index would wait for a cache miss.
+        int lastIndex = length - 1;
         if (lastIndex < 0) return 0;
         return bytes[Math.min(lastIndex, CACHE_LINE_BYTES)]
                 + bytes[Math.min(lastIndex, 2 * CACHE_LINE_BYTES)]

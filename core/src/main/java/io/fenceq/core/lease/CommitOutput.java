@@ -28,7 +28,7 @@ public abstract class CommitOutput implements Tenure.CommitCallback {
 
     @Override
     public int preloadMemory() {
-        return Preloader.preloadBytes(bytes);
+        return Preloader.preloadBytes(bytes, length);
     }
 
     /** Moves the content of {@code writer} to the end of the message. */

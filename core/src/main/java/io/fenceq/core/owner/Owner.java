@@ -71,6 +71,7 @@ public final class Owner {
     final AdmissionControl admissionControl;
     final FrameWriter.Outbox outbox;
     private final CallDecoder callDecoder = new CallDecoder();
+    private final CallPreloader callPreloader = new CallPreloader();
 
     private final Int2ObjectMap<AssignedShard> shardsById = new Int2ObjectLinkedOpenHashMap<>();
     private final List<AssignedShard> calledShards = new ArrayList<>();
@@ -164,7 +165,7 @@ public final class Owner {
             sampler.sampleFrame(calls);
             for (int index = 0; index < calls.size(); index++) {
                 Preloader.preloadChunk(calls, index, this::digestKeys);
-                CallPreloader.preloadChunk(calls, index, this::findShard);
+                callPreloader.preloadChunk(calls, index, this::findShard);
                 handleCall(calls.get(index));
             }
             if (calls.size() == chunkCallCount) finishChunk();

@@ -197,15 +197,20 @@ final class TurnOrder<T> implements Iterable<T> {
         position.isSuspended = false;
         checkState(positionsByWait.add(position), "waitStartNanos=%s is not unique", position.waitStartNanos);
         if (position.readyNanos != NO_AGE) positionsByAge.add(position);
-        firstPosition = positionsByWait.first();
+        if (firstPosition == null || WAIT_ORDER.compare(position, firstPosition) < 0) firstPosition = position;
     }
 
     private void unlink(Position<T> position) {
         if (position.isSuspended) return;
         position.isSuspended = true;
-        positionsByWait.remove(position);
         if (position.readyNanos != NO_AGE) positionsByAge.remove(position);
-        firstPosition = positionsByWait.isEmpty() ? null : positionsByWait.first();
+        if (position.equals(firstPosition)) {
+            // The usual case, which needs no comparisons.
+            positionsByWait.pollFirst();
+            firstPosition = positionsByWait.isEmpty() ? null : positionsByWait.first();
+        } else {
+            positionsByWait.remove(position);
+        }
     }
 
     private long getWaitNanos(Position<T> position) {

@@ -2,6 +2,7 @@ package io.fenceq.core.shard;
 
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.environment.PreloadBatch;
 import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -17,46 +18,59 @@ import org.jspecify.annotations.Nullable;
  * {@link Preloader}, and journal/cold-shards.md.
  */
 public final class CallPreloader {
-    /** With this many calls per shard or partition, those are in the cache. */
-    private static final int MIN_CALLS_PER_CACHED_OBJECT = 4;
+    private static final int CALLS_PER_SAMPLE = 256;
 
-    private CallPreloader() {}
+    /** About 44 distinct values set this many of 64 bits. Fewer shards or queues stay in the cache. */
+    private static final int MAX_CACHED_BIT_COUNT = 32;
+
+    // The current sample, with one bit for the hash of each value.
+    private int sampledCallCount;
+    private long shardBits;
+    private long queueBits;
+
+    // From the previous sample.
+    private boolean areShardsCold;
+    private boolean arePartitionsCold;
 
     /** Call before each element of a loop over {@code calls}, whose keys have their digests. */
-    public static void preloadChunk(List<ShardCall> calls, int startIndex, IntFunction<@Nullable Shard> findShard) {
+    public void preloadChunk(List<ShardCall> calls, int startIndex, IntFunction<@Nullable Shard> findShard) {
         if (startIndex % Preloader.CHUNK_SIZE != 0) return;
         int count = Math.min(Preloader.CHUNK_SIZE, calls.size() - startIndex);
         @Nullable Shard[] shards = new Shard[count];
         @Nullable TaskRow[] tasks = new TaskRow[count];
         int sum = 0;
-        long shardBits = 0;
         // Each step has its own loop, because a long or dependent one keeps the cache misses from overlapping.
         for (int index = 0; index < count; index++) {
             int shardId = calls.get(startIndex + index).shard;
-            shardBits |= 1L << shardId;
+            shardBits |= 1L << HashCommon.murmurHash3(shardId);
             shards[index] = findShard.apply(shardId);
         }
-        for (int index = 0; index < count; index++) sum += preloadSlots(shards[index], calls.get(startIndex + index));
-        boolean areShardsCold = hasManyValues(shardBits, count);
+        var batch = new PreloadBatch(count, 2 * count);
+        for (int index = 0; index < count; index++)
+            sum += preloadSlots(shards[index], calls.get(startIndex + index), batch);
+        batch.readElements();
         if (areShardsCold) for (Shard shard : shards) sum += shard == null ? 0 : shard.preloadMemory();
         for (int index = 0; index < count; index++)
             tasks[index] = findTask(shards[index], calls.get(startIndex + index));
         for (TaskRow task : tasks) sum += task == null ? 0 : task.preloadWithKey();
-        sum += preloadPartitions(calls.subList(startIndex, startIndex + count), shards, tasks, areShardsCold);
+        sum += preloadPartitions(calls.subList(startIndex, startIndex + count), shards, tasks);
         if (areShardsCold)
             for (int index = 0; index < count; index++) sum += preloadCompletion(shards[index], tasks[index]);
         Preloader.keepReads(sum);
+        sampledCallCount += count;
+        if (sampledCallCount >= CALLS_PER_SAMPLE) finishSample();
     }
 
-    /** {@code bits} has the bit of each of {@code callCount} values, modulo 64. */
-    private static boolean hasManyValues(long bits, int callCount) {
-        return MIN_CALLS_PER_CACHED_OBJECT * Long.bitCount(bits) > callCount;
+    private void finishSample() {
+        areShardsCold = Long.bitCount(shardBits) > MAX_CACHED_BIT_COUNT;
+        arePartitionsCold = areShardsCold || Long.bitCount(queueBits) > MAX_CACHED_BIT_COUNT;
+        sampledCallCount = 0;
+        shardBits = 0;
+        queueBits = 0;
     }
 
-    private static int preloadPartitions(
-            List<ShardCall> calls, @Nullable Shard[] shards, @Nullable TaskRow[] tasks, boolean areShardsCold) {
+    private int preloadPartitions(List<ShardCall> calls, @Nullable Shard[] shards, @Nullable TaskRow[] tasks) {
         long[] queueIds = new long[calls.size()];
-        long queueBits = 0;
         for (int index = 0; index < queueIds.length; index++) {
             TaskRow task = tasks[index];
             if (task != null) queueIds[index] = task.record.queueId;
@@ -64,7 +78,7 @@ public final class CallPreloader {
                 queueIds[index] = calls.get(index).getFirstQueueId();
             queueBits |= 1L << HashCommon.mix(queueIds[index]);
         }
-        if (!areShardsCold && !hasManyValues(queueBits, queueIds.length)) return 0;
+        if (!arePartitionsCold) return 0;
         @Nullable QueuePartition[] partitions = new QueuePartition[queueIds.length];
         for (int index = 0; index < queueIds.length; index++) {
             Shard shard = shards[index];
@@ -76,20 +90,21 @@ public final class CallPreloader {
     }
 
     /** Reads the slots of the tables and filters in which {@code call} looks up its rows. */
-    private static int preloadSlots(@Nullable Shard shard, ShardCall call) {
+    private static int preloadSlots(@Nullable Shard shard, ShardCall call, PreloadBatch batch) {
         if (shard == null) return 0;
-        int sum = call.receipt == null ? 0 : preloadTaskSlots(shard, call.receipt.taskRow());
+        int sum = call.receipt == null ? 0 : preloadTaskSlots(shard, call.receipt.taskRow(), batch);
         for (int index = 0; index < call.tasks.size(); index++) {
             NewTask task = call.tasks.get(index);
             RowDigest keyRow = task.getKeyRow();
-            sum += preloadTaskSlots(shard, task.getTaskRow());
-            if (keyRow != null) sum += shard.storage.rows.preloadSlot(RowKeys.KEY, keyRow);
+            sum += preloadTaskSlots(shard, task.getTaskRow(), batch);
+            if (keyRow != null) shard.storage.rows.preloadSlot(RowKeys.KEY, keyRow, batch);
         }
         return sum;
     }
 
-    private static int preloadTaskSlots(Shard shard, RowDigest taskRow) {
-        return shard.storage.filters.preloadTask(taskRow) + shard.storage.rows.preloadSlot(RowKeys.TASK, taskRow);
+    private static int preloadTaskSlots(Shard shard, RowDigest taskRow, PreloadBatch batch) {
+        shard.storage.rows.preloadSlot(RowKeys.TASK, taskRow, batch);
+        return shard.storage.filters.preloadTask(taskRow, batch);
     }
 
     private static @Nullable TaskRow findTask(@Nullable Shard shard, ShardCall call) {

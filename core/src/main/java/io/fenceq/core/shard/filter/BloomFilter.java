@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.fenceq.core.environment.PreloadBatch;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -83,13 +84,15 @@ final class BloomFilter {
     }
 
     boolean mayContain(long hash) {
-        long mask = computeMask(HashCommon.murmurHash3(hash));
-        return (getWord(hash) & mask) == mask;
+        long mixedHash = HashCommon.murmurHash3(hash);
+        int index = computeIndex(mixedHash);
+        long mask = computeMask(mixedHash);
+        return (getChunk(index)[index % CHUNK_WORDS] & mask) == mask;
     }
 
-    long getWord(long hash) {
+    void preloadWord(long hash, PreloadBatch batch) {
         int index = computeIndex(HashCommon.murmurHash3(hash));
-        return getChunk(index)[index % CHUNK_WORDS];
+        batch.addWord(getChunk(index), index % CHUNK_WORDS);
     }
 
     private long[] getChunk(int wordIndex) {

@@ -2,6 +2,7 @@ package io.fenceq.core.shard.filter;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.environment.PreloadBatch;
 import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -67,9 +68,10 @@ public final class KeyFilters implements Preloadable {
         return retiredKeys.preloadMemory();
     }
 
-    /** Reads the memory that {@link #isAbsent} and {@link #recordRetiredTask} need for a task. */
-    public int preloadTask(RowDigest digest) {
-        return retiredKeys.preloadMemory(digest) + unloadedRows.preloadMemory() + (reader.isClosed() ? 1 : 0);
+    /** Reads the memory that {@link #isAbsent} and {@link #recordRetiredTask} need for a task, partly through {@code batch}. */
+    public int preloadTask(RowDigest digest, PreloadBatch batch) {
+        retiredKeys.preloadTask(digest, batch);
+        return unloadedRows.preloadMemory() + (reader.isClosed() ? 1 : 0);
     }
 
     /** Call when the row of a completed or cancelled task, of a discarded task key or of a deduplication ID is encoded. */

@@ -4,6 +4,7 @@ import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.environment.PreloadBatch;
 import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -75,8 +76,8 @@ final class RetiredKeyFilter implements Preloadable {
         return log.preloadMemory();
     }
 
-    int preloadMemory(RowDigest digest) {
-        return filter == null ? 0 : (int) filter.getWord(RetiredKeyLog.computeHash(digest));
+    void preloadTask(RowDigest digest, PreloadBatch batch) {
+        if (filter != null) filter.preloadWord(RetiredKeyLog.computeHash(digest), batch);
     }
 
     void addTask(RowDigest digest, long expiresAtMillis) {

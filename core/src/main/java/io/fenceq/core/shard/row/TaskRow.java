@@ -367,14 +367,20 @@ public final class TaskRow extends DigestRow {
 
     @Override
     public int preloadMemory() {
-        return super.preloadMemory() + leaseIndex + storedBytes + record.attempt + (int) record.deadlineMillis;
+        return super.preloadMemory() + preloadFields();
+    }
+
+    private int preloadFields() {
+        return leaseIndex + storedBytes + record.attempt + (int) record.deadlineMillis;
     }
 
     /** Like {@link #preloadMemory}, with all that the end of an attempt reads. */
     public int preloadWithKey() {
-        Row key = findKeyRow();
-        return preloadMemory()
-                + (key == null ? 0 : key.preloadMemory())
+        KeyRow key = findKeyRow();
+        return preloadWithDigest()
+                + preloadFields()
+                + (key == null ? 0 : key.preloadWithDigest())
+                + (record.keyRow == null ? 0 : (int) record.keyRow.low())
                 + record.history.countCharacters()
                 + record.taskKey.length
                 + record.orderingKey.length

@@ -33,6 +33,11 @@ public abstract class DigestRow extends Row {
         return super.preloadMemory() + storage.rows.preloadSlot(this);
     }
 
+    /** Like {@link #preloadMemory}, for a change of the row. That reads the digest, but not the slot of the {@link RowTable}. */
+    public final int preloadWithDigest() {
+        return super.preloadMemory() + (int) digest.low();
+    }
+
     @Override
     protected final void onAbsent() {
         storage.filters.recordAbsentRow(digest);

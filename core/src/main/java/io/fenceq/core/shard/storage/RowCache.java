@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.fenceq.core.environment.PreloadBatch;
 import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.format.RowDigest;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of one shard that are in memory. {@link Row} states the invariant that keeps them consistent. */
 public final class RowCache implements Preloadable {
     private static final int EXPECTED_ROW_BYTES = 128;
+    private static final int MIN_CHANGED_ROW_CAPACITY = 10;
 
     /** Rows that each have one pin until their commit is released. */
     private final class WrittenRows implements Tenure.CommitCallback {
@@ -61,6 +63,9 @@ public final class RowCache implements Preloadable {
     private final List<Row> uncountedRows = new ArrayList<>();
     /** Null until the open batch changes a row, so that the list is in the processor's cache. */
     private @Nullable List<Row> changedRows;
+
+    /** That of the latest sealed batch that changed a row. */
+    private int lastChangedRowCount;
 
     /** Those of the latest sealed batch that changed a row, until that is released. */
     private @Nullable WrittenRows lastWrittenRows;
@@ -130,9 +135,9 @@ public final class RowCache implements Preloadable {
         if (changedRows != null) Preloader.addFirstChunk(changedRows, children);
     }
 
-    /** Reads the memory with which {@link #findRow} begins. See {@link Preloader}. */
-    public int preloadSlot(byte table, RowDigest digest) {
-        return getTable(table).preloadSlot(digest.low());
+    /** Adds the memory with which {@link #findRow} begins to {@code batch}. */
+    public void preloadSlot(byte table, RowDigest digest, PreloadBatch batch) {
+        getTable(table).preloadSlot(digest.low(), batch);
     }
 
     int preloadSlot(DigestRow row) {
@@ -202,7 +207,7 @@ public final class RowCache implements Preloadable {
         row.writeSequence = storage.tenure.getOpenSequence();
         row.countedBytes = 0;
         pin(row);
-        if (changedRows == null) changedRows = new ArrayList<>();
+        if (changedRows == null) changedRows = new ArrayList<>(Math.max(MIN_CHANGED_ROW_CAPACITY, lastChangedRowCount));
         changedRows.add(row);
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
     }
@@ -225,7 +230,8 @@ public final class RowCache implements Preloadable {
         for (Row row : uncountedRows) row.isUncounted = false;
         uncountedRows.clear();
         if (changedRows == null) return;
-        lastWrittenRows = new WrittenRows(changedRows.size());
+        lastChangedRowCount = changedRows.size();
+        lastWrittenRows = new WrittenRows(lastChangedRowCount);
         storage.tenure.setRelease(lastWrittenRows);
         List<Row> pinnedRows = lastWrittenRows.rows;
         // The encoding of its tasks decides whether an ordering key needs a row.

@@ -3,6 +3,7 @@ package io.fenceq.core.shard.storage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.environment.PreloadBatch;
 import io.fenceq.core.format.RowDigest;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -39,6 +40,11 @@ final class RowTable {
     int preloadSlot(long digestLow) {
         int slot = computeHash(digestLow) & (hashes.length - 1);
         return hashes[slot] + (rows[slot] == null ? 0 : 1);
+    }
+
+    /** Like {@link #preloadSlot(long)}, but {@code batch} reads it. */
+    void preloadSlot(long digestLow, PreloadBatch batch) {
+        batch.addSlot(hashes, rows, computeHash(digestLow) & (hashes.length - 1));
     }
 
     void add(DigestRow row) {

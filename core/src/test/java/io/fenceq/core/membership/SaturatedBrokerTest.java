@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real placement around brokers that serve a fixed number of requests per second, and queue the rest. */
@@ -48,20 +49,23 @@ class SaturatedBrokerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void returnsItsShardsAndTakesNoneWhileItsThreadLags(int seed) {
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+    void returnsItsShardsAndTakesNoneWhileItsThreadLags(int seed, boolean isLoading) {
         startCluster(seed, 90_000, 90_000);
         Broker joining = addBroker(seed, 90_000);
         runSeconds(1);
         int shardCount = joining.listShards().size();
+        assertTrue(shardCount > 0);
 
         joining.stepsPerIteration = 8;
+        joining.isLoading = isLoading;
         runSeconds(1);
-        assertTrue(joining.listShards().size() < shardCount);
+        if (isLoading) assertTrue(joining.listShards().size() < shardCount);
         runSeconds(14);
         assertEquals(List.of(), joining.listShards());
 
         joining.stepsPerIteration = 1;
+        joining.isLoading = false;
         runSeconds(8);
         assertTrue(joining.membership.isActive());
     }
@@ -134,6 +138,7 @@ class SaturatedBrokerTest {
         /** Above 1, the broker's thread lacks CPU time. */
         int stepsPerIteration = 1;
 
+        boolean isLoading;
         double backlog;
         double maxWaitSeconds;
 
@@ -196,7 +201,7 @@ class SaturatedBrokerTest {
 
         @Override
         public boolean isAnyLoading() {
-            return stepsPerIteration > 1;
+            return isLoading;
         }
 
         @Override

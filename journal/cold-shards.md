@@ -57,10 +57,30 @@ One later run of a sixth of `peak`, on 6 cores of a busy host and with a profile
 **With four queues and 300 tasks per step, a task costs 6% more:** 7.1 µs before the first change, and 7.5 after it. Each message is copied once more, and cached objects are preloaded.
 Skipping the shards and partitions that most calls of a chunk share gave back 0.1 µs.
 
+With the [turns by age](turns-by-age.md) as well, `peer-wide` at 360,000 tasks/s cost its owners 10.6 to 11.2 µs per task, against 9.0 to 9.9 in 0.5.0. The loop with four queues of six partitions showed 6 to 11% more than the *baseline*, the build before the work on many queues.
+About 3 points were the turns, 3 the copies of the messages, and the rest was preloading. These changes gave back 4 to 6 points:
+
+- `PreloadBatch` reads a chunk's filter words and table slots after all their indexes are computed. The filter's reads fell from 5% of the profile to under 1%. This was the largest gain.
+- A completion preloads the digests of its task and key. A look-up no longer reads them, so they had become misses.
+- `CallPreloader` judges from 256 calls whether shards and partitions are cold. One chunk could not tell 24 shards from 171.
+- Three smaller ones, each within the noise: the list of changed rows starts at its previous size, `TurnOrder` removes its first position without comparisons, and a message's preload does not wait for its array's length.
+
+| Measurement, µs per task at the owner | Baseline | Before | After |
+|---|---|---|---|
+| Loop, four queues, handlers of 50 ms | 8.16 | 8.65 | 8.24 |
+| Loop, four queues, immediate completions | 6.52 | 7.19 | 6.89 |
+| Loop, `peak`, four runs | | 23.8 to 27.5 | 1.6% less to 2.3% more |
+| Real processes on 6 cores, `peer-wide` at 60,000 tasks/s, one run each | 8.3 | | 8.5 |
+| The same at 120,000 tasks/s, with two owner threads | 8.2 | | 7.9 |
+
+So the loop still has 1 to 6% more than the baseline, and allocates 5.3 instead of 4.5 kB. The baseline has the fixes since 0.5.0, whose cost was not measured. The run at 360,000 tasks/s was not repeated. Its store readers had taken 0.8 to 0.9 µs per task instead of under 0.3.
+That did not recur at the lower rates, where they took under 0.15 µs, and the baseline's up to 0.2. The two later changes of scans may have removed it, but its cause was not found.
+
 | Attempt | Result |
 |---|---|
 | Forced inlining of the preloads, and of the row cache's small methods | 0.5% and 2% less; not kept |
 | The JVM's default limits on inlining; compact object headers; conditional card marks; a longer or no prefetch of allocations | Each within 3%, in JVMs whose loops shared one core. **Wrong guess:** JVMs on different cores had shown 15% for the first. |
+| A `PreloadBatch` for the slots of the rows that a commit releases | Within 1% on four queues; not kept |
 | A completion finds its partition through its task, and lease buckets of 1,024 ms | No gain; not kept |
 | No partition record for the creation and lease of a combined task | Not built. It would save 0.85 of 6.7 mutations, or about 1 µs in all, but a takeover would have to count tasks. |
 | Holding a commit that has only completions | Not built. A typical shard gets 55 tasks/s, so merging two thirds of those commits would delay them by 10 ms. |

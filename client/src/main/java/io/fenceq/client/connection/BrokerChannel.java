@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * queues and flow controllers of gRPC and Netty would take a quarter of a worker's CPU. See journal/client-http2.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
-final class BrokerChannel extends ByteToMessageDecoder {
+final class BrokerChannel extends ByteToMessageDecoder implements BrokerSocket.Listener {
     /** How long the broker may take to end the last call after this side has closed it. */
     private static final long CLOSE_TIMEOUT_MILLIS = 1_000;
 
@@ -54,7 +54,7 @@ final class BrokerChannel extends ByteToMessageDecoder {
     private final FrameListener frameListener = new FrameListener();
 
     /** The link of stream 2 * index + 1, or null once that has ended. */
-    private final List<@Nullable GrpcLink> links = new ArrayList<>(1);
+    private final List<@Nullable Http2StreamListener> links = new ArrayList<>(1);
 
     /** Null until the socket is connected. */
     private @Nullable ChannelHandlerContext context;
@@ -79,7 +79,7 @@ final class BrokerChannel extends ByteToMessageDecoder {
     }
 
     /** Returns the ID of the stream of {@code link}. */
-    int addLink(GrpcLink link) {
+    int addLink(Http2StreamListener link) {
         links.add(link);
         return 2 * links.size() - 1;
     }
@@ -92,9 +92,10 @@ final class BrokerChannel extends ByteToMessageDecoder {
         return isSocketWritable;
     }
 
-    void notifyBytesReceived() {
+    @Override
+    public void notifyBytesReceived() {
         for (int index = 0; index < links.size(); index++) {
-            GrpcLink link = links.get(index);
+            Http2StreamListener link = links.get(index);
             if (link != null) link.notifyBytesReceived();
         }
     }
@@ -107,7 +108,7 @@ final class BrokerChannel extends ByteToMessageDecoder {
     /** Call it when this side has closed a link. The broker then ends the call. */
     void recordClosedLink() {
         retire();
-        if (!getLinks().stream().allMatch(GrpcLink::isClosed)) return;
+        if (!getLinks().stream().allMatch(Http2StreamListener::isClosed)) return;
         eventLoop.schedule(
                 () -> fail(new ClosedChannelException()),
                 isConnected() ? CLOSE_TIMEOUT_MILLIS : 0,
@@ -115,12 +116,13 @@ final class BrokerChannel extends ByteToMessageDecoder {
     }
 
     /** Closes the socket and ends all links. */
-    void fail(Throwable cause) {
+    @Override
+    public void fail(Throwable cause) {
         retire();
-        List<GrpcLink> endedLinks = getLinks();
+        List<Http2StreamListener> endedLinks = getLinks();
         links.clear();
         socket.close();
-        for (GrpcLink link : endedLinks) link.handleFailure(cause);
+        for (Http2StreamListener link : endedLinks) link.handleFailure(cause);
     }
 
     /** {@code needsReset} is false if the stream is closed in both directions. */
@@ -140,11 +142,11 @@ final class BrokerChannel extends ByteToMessageDecoder {
         recordClosedLink();
     }
 
-    private List<GrpcLink> getLinks() {
+    private List<Http2StreamListener> getLinks() {
         return links.stream().filter(Objects::nonNull).toList();
     }
 
-    private @Nullable GrpcLink findLink(int streamId) {
+    private @Nullable Http2StreamListener findLink(int streamId) {
         return streamId % 2 == 1 && streamId / 2 < links.size() ? links.get(streamId / 2) : null;
     }
 
@@ -197,12 +199,12 @@ final class BrokerChannel extends ByteToMessageDecoder {
 
     /** The links take turns, one frame each. */
     private void resumeOutput() {
-        List<GrpcLink> openLinks = getLinks();
+        List<Http2StreamListener> openLinks = getLinks();
         for (boolean hasWritten = true; hasWritten; ) {
             hasWritten = false;
-            for (GrpcLink link : openLinks) hasWritten |= link.writeNextFrame();
+            for (Http2StreamListener link : openLinks) hasWritten |= link.writeNextFrame();
         }
-        openLinks.forEach(GrpcLink::notifyIfWritable);
+        openLinks.forEach(Http2StreamListener::notifyIfWritable);
     }
 
     // ---- Events of the socket ----
@@ -259,7 +261,7 @@ final class BrokerChannel extends ByteToMessageDecoder {
         public int onDataRead(ChannelHandlerContext input, int streamId, ByteBuf data, int padding, boolean isLast) {
             int byteCount = data.readableBytes() + padding;
             receivedBytesSinceUpdate = updateReceiveWindow(CONNECTION_STREAM_ID, receivedBytesSinceUpdate + byteCount);
-            GrpcLink link = findLink(streamId);
+            Http2StreamListener link = findLink(streamId);
             if (link != null) link.handleData(data, byteCount, isLast);
             return byteCount;
         }
@@ -267,7 +269,7 @@ final class BrokerChannel extends ByteToMessageDecoder {
         @Override
         public void onHeadersRead(
                 ChannelHandlerContext input, int streamId, Http2Headers headers, int padding, boolean isLast) {
-            GrpcLink link = findLink(streamId);
+            Http2StreamListener link = findLink(streamId);
             if (link != null) link.handleHeaders(headers, isLast);
         }
 
@@ -286,15 +288,16 @@ final class BrokerChannel extends ByteToMessageDecoder {
 
         @Override
         public void onRstStreamRead(ChannelHandlerContext input, int streamId, long errorCode) {
-            GrpcLink link = findLink(streamId);
+            Http2StreamListener link = findLink(streamId);
             if (link != null) link.handleReset(errorCode);
         }
 
         @Override
         public void onGoAwayRead(ChannelHandlerContext input, int lastStreamId, long errorCode, ByteBuf debugData) {
             retire();
-            for (GrpcLink link : getLinks()) {
-                if (link.streamId > lastStreamId) link.handleReset(errorCode);
+            for (int streamId = 1; streamId < 2 * links.size(); streamId += 2) {
+                Http2StreamListener link = findLink(streamId);
+                if (link != null && streamId > lastStreamId) link.handleReset(errorCode);
             }
         }
 
@@ -314,7 +317,7 @@ final class BrokerChannel extends ByteToMessageDecoder {
 
         @Override
         public void onWindowUpdateRead(ChannelHandlerContext input, int streamId, int byteCount) {
-            GrpcLink link = findLink(streamId);
+            Http2StreamListener link = findLink(streamId);
             if (link != null) link.addSendWindow(byteCount);
             if (streamId == CONNECTION_STREAM_ID) sendWindowBytes += byteCount;
             resumeOutput();

@@ -36,17 +36,27 @@ final class BrokerSocket extends ChannelInboundHandlerAdapter {
     private static final RecvByteBufAllocator RECEIVE_BUFFERS =
             new FixedRecvByteBufAllocator(32 << 10).maxMessagesPerRead(16);
 
-    private static final WriteBufferWaterMark WATER_MARK =
-            new WriteBufferWaterMark(GrpcLink.MAX_UNSENT_BYTES / 2, GrpcLink.MAX_UNSENT_BYTES);
+    /** Beyond this, requests wait in their connection, where they can still expire unsent. */
+    static final int MAX_UNSENT_BYTES = 1 << 20;
 
-    private final BrokerChannel channel;
+    private static final WriteBufferWaterMark WATER_MARK =
+            new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES);
+
+    /** Receives the socket's plaintext, and its events. */
+    interface Listener extends ChannelHandler {
+        void notifyBytesReceived();
+
+        void fail(Throwable cause);
+    }
+
+    private final Listener channel;
     private final EventLoop eventLoop;
     private final String brokerAddress;
     private final @Nullable SslContext tlsContext;
     private @Nullable Channel socket;
     private boolean isClosed;
 
-    BrokerSocket(BrokerChannel channel, EventLoop eventLoop, String brokerAddress, @Nullable SslContext tlsContext) {
+    BrokerSocket(Listener channel, EventLoop eventLoop, String brokerAddress, @Nullable SslContext tlsContext) {
         this.channel = channel;
         this.eventLoop = eventLoop;
         this.brokerAddress = brokerAddress;

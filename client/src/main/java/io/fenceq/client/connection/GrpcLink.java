@@ -27,10 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One OpenStream call: gRPC's headers, messages and trailers on a stream of a {@link BrokerChannel}. */
-final class GrpcLink implements Link<ClientFrame> {
-    /** Beyond this, requests wait in their connection, where they can still expire unsent. */
-    static final int MAX_UNSENT_BYTES = 1 << 20;
-
+final class GrpcLink implements Link<ClientFrame>, Http2StreamListener {
     private static final Logger logger = LoggerFactory.getLogger(GrpcLink.class);
 
     private static final String PATH = "/" + FenceqGrpc.SERVICE_NAME + "/OpenStream";
@@ -41,7 +38,7 @@ final class GrpcLink implements Link<ClientFrame> {
 
     private static final int MAX_MESSAGE_BYTES = 256 << 20;
 
-    final int streamId;
+    private final int streamId;
 
     private final BrokerChannel channel;
     private final LinkListener<ServerFrame> listener;
@@ -101,7 +98,7 @@ final class GrpcLink implements Link<ClientFrame> {
 
     @Override
     public boolean isWritable() {
-        boolean isWritable = unsentData.size() < MAX_UNSENT_BYTES && channel.isWritable();
+        boolean isWritable = unsentData.size() < BrokerSocket.MAX_UNSENT_BYTES && channel.isWritable();
         needsWritableCall |= !isWritable;
         return isWritable;
     }
@@ -114,11 +111,13 @@ final class GrpcLink implements Link<ClientFrame> {
         channel.recordClosedLink();
     }
 
-    boolean isClosed() {
+    @Override
+    public boolean isClosed() {
         return isClosed;
     }
 
-    void addSendWindow(int byteCount) {
+    @Override
+    public void addSendWindow(int byteCount) {
         sendWindowChangeBytes += byteCount;
     }
 
@@ -127,7 +126,8 @@ final class GrpcLink implements Link<ClientFrame> {
     }
 
     /** Returns false if there is no further output, or flow control allows none. */
-    boolean writeNextFrame() {
+    @Override
+    public boolean writeNextFrame() {
         if (isOutputEnded || !channel.isConnected()) return false;
         if (unsentHeaders != null) {
             channel.writeHeaders(streamId, unsentHeaders);
@@ -144,18 +144,21 @@ final class GrpcLink implements Link<ClientFrame> {
         return true;
     }
 
-    void notifyIfWritable() {
+    @Override
+    public void notifyIfWritable() {
         if (isClosed || !needsWritableCall || !isWritable()) return;
         needsWritableCall = false;
         listener.onWritable();
     }
 
-    void notifyBytesReceived() {
+    @Override
+    public void notifyBytesReceived() {
         if (!isClosed) listener.onBytesReceived();
     }
 
     /** {@code frameBytes} is the size of {@code data} and its padding. */
-    void handleData(ByteBuf data, int frameBytes, boolean isLast) {
+    @Override
+    public void handleData(ByteBuf data, int frameBytes, boolean isLast) {
         receivedBytesSinceUpdate = channel.updateReceiveWindow(streamId, receivedBytesSinceUpdate + frameBytes);
         try {
             while (data.isReadable() && !isClosed) readMessage(data);
@@ -193,7 +196,8 @@ final class GrpcLink implements Link<ClientFrame> {
         listener.onFrame(frame);
     }
 
-    void handleHeaders(Http2Headers headers, boolean isLast) {
+    @Override
+    public void handleHeaders(Http2Headers headers, boolean isLast) {
         if (isLast) {
             endCall("grpc-status " + headers.get("grpc-status"), findProblem(headers), !isOutputEnded);
         } else if (!String.valueOf(headers.get("content-type")).startsWith(CONTENT_TYPE)) {
@@ -201,12 +205,14 @@ final class GrpcLink implements Link<ClientFrame> {
         }
     }
 
-    void handleReset(long errorCode) {
+    @Override
+    public void handleReset(long errorCode) {
         endCall("it was reset with the HTTP/2 error " + errorCode, null, /* needsReset= */ false);
     }
 
     /** The connection has ended. */
-    void handleFailure(Throwable cause) {
+    @Override
+    public void handleFailure(Throwable cause) {
         Problem problem = null;
         for (Throwable failure : Throwables.getCausalChain(cause)) {
             if (problem != null || !(failure instanceof SSLException)) continue;

@@ -33,8 +33,8 @@ The counts are from the model in `SharedConnectionTest`: one gateway with 3,320 
 Whichever pool first takes a connection makes it *recent*, and the others follow it (`RecentConnections`). That happens twice: when a gateway grants credits to an owner, and when the owner uses them.
 Only prefetch pulls of at most 64 credits, at the gateway's own broker and on a connection with several sessions take part, so a worker with its own connection is served as before.
 
-**The cost is an uneven load over short times.** Such a worker can get a task for each free slot within 40 ms while others are idle. Its turn comes after half to twice the pulls of a strict rotation.
-In the model, the workers of a pool got 22 to 80 tasks in 10 s instead of 32 to 64. Without the two bounds, a pool would never use the workers that share no connection with a busier pool.
+**The cost is an uneven load over short times.** Such a worker can get a task for each free slot within 40 ms while others are idle. Its turn comes after 0.5 to 1.5 times the pulls of a strict rotation.
+On six seeds of the model, the workers of a pool got 12 to 80 tasks in 10 s, where a strict rotation gave 32 to 64. A bound of 2 gave 6 to 94, and saved no packet. Without the two bounds, a pool would never use the workers that share no connection with a busier pool.
 
 Completions then arrive in bursts on connections that send nothing meanwhile, and Linux acknowledges each read of such a connection at once. The acknowledgments' share rose from 8.4 to 11.4%.
 The broker therefore clears `TCP_QUICKACK` at the start of a burst. The share was then 10.8% in a run with shorter iterations, so its own gain is not established.

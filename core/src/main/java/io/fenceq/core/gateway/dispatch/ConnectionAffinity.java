@@ -8,13 +8,14 @@ import java.util.List;
 
 /**
  * Chooses the sessions of one pool on whose connections an owner already holds other credits, so that it can send
- * simultaneous tasks in few packets. A session's turn comes after between half and twice the pulls of a strict rotation.
+ * simultaneous tasks in few packets. A session's turn comes after 0.5 to 1.5 times the pulls of a strict rotation.
  */
 final class ConnectionAffinity {
     /** A worker with more credits fills its packets by itself, and should not get them all in sequence. */
     private static final int MAX_CREDITS_PER_PULL = 64;
 
-    private static final int MAX_TURN_DEVIATION_FACTOR = 2;
+    private static final double MIN_ROTATIONS_PER_TURN = 0.5;
+    private static final double MAX_ROTATIONS_PER_TURN = 1.5;
 
     private final WorkerPools pools;
     private final ListMultimap<Long, StreamSession> sessionsByConnectionId =
@@ -48,7 +49,7 @@ final class ConnectionAffinity {
     }
 
     boolean isOverdue(Session session, int freeSessionCount) {
-        return pullCount - session.lastPullNumber >= (long) MAX_TURN_DEVIATION_FACTOR * freeSessionCount;
+        return pullCount - session.lastPullNumber >= MAX_ROTATIONS_PER_TURN * freeSessionCount;
     }
 
     /** Returns free sessions on the newest of {@code connections}, until they have {@code credits}. */
@@ -59,8 +60,7 @@ final class ConnectionAffinity {
                 index--) {
             for (StreamSession session : sessionsByConnectionId.get(connections.getConnectionId(index))) {
                 if (session.freeCredits == 0
-                        || (pullCount - session.lastPullNumber) * MAX_TURN_DEVIATION_FACTOR < freeSessionCount)
-                    continue;
+                        || pullCount - session.lastPullNumber < MIN_ROTATIONS_PER_TURN * freeSessionCount) continue;
                 sessions.add(session);
                 credits -= session.freeCredits;
             }

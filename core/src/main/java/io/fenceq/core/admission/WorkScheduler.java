@@ -41,6 +41,9 @@ public final class WorkScheduler {
     /** Covers the time in which backlogs fill the store's next buffer. */
     private static final long DISK_LIMIT_NANOS = 3 * SECOND;
 
+    /** Backlogs yield for this long after an enqueue that is behind none. */
+    private static final long LIVE_TRAFFIC_TIMEOUT_NANOS = SECOND;
+
     /** A turn of hand-outs runs the dispatcher, so it covers several. */
     private static final int HAND_OUTS_PER_TURN = 8;
 
@@ -105,6 +108,7 @@ public final class WorkScheduler {
     private boolean isWriterBehind;
 
     private long diskLimitEndNanos;
+    private long liveTrafficEndNanos;
 
     WorkScheduler(Context context, AdmissionControl owner) {
         this.context = context;
@@ -174,10 +178,18 @@ public final class WorkScheduler {
         return backlogFlow != null ? backlogFlow : createFlow(queueId, /* isBehindBacklog= */ true);
     }
 
-    /** A deferred task also stays on the disk, but otherwise has no reason to yield. */
+    /**
+     * A backlog's enqueue yields only to something: the disk, other fairness keys, or enqueues that are behind no backlog. A deferred
+     * task also stays on the disk, but otherwise has no reason to yield.
+     */
     private boolean isBehindBacklog(Enqueue enqueue) {
-        return enqueue.target.isBehindBacklog(enqueue.call)
-                || (isDiskLimited() && enqueue.isDeferred(context.getWallMillis()));
+        if (!enqueue.target.isBehindBacklog(enqueue.call)) {
+            liveTrafficEndNanos = enqueue.arrivalNanos + LIVE_TRAFFIC_TIMEOUT_NANOS;
+            return isDiskLimited() && enqueue.isDeferred(context.getWallMillis());
+        }
+        return isDiskLimited()
+                || enqueue.arrivalNanos < liveTrafficEndNanos
+                || enqueue.call.tasks.get(0).options.hasFairnessKey();
     }
 
     private EnqueueFlow createFlow(long queueId, boolean isBehindBacklog) {

@@ -44,6 +44,9 @@ public final class WorkScheduler {
     /** Backlogs yield for this long after an enqueue that is behind none. */
     private static final long LIVE_TRAFFIC_TIMEOUT_NANOS = SECOND;
 
+    /** Nothing is leased during a stall, so for this long after one, any queue can look like a backlog. */
+    private static final long STALL_BACKLOG_TIMEOUT_NANOS = 5 * SECOND;
+
     /** A turn of hand-outs runs the dispatcher, so it covers several. */
     private static final int HAND_OUTS_PER_TURN = 8;
 
@@ -109,6 +112,7 @@ public final class WorkScheduler {
 
     private long diskLimitEndNanos;
     private long liveTrafficEndNanos;
+    private long stallBacklogEndNanos;
 
     WorkScheduler(Context context, AdmissionControl owner) {
         this.context = context;
@@ -188,7 +192,7 @@ public final class WorkScheduler {
             return isDiskLimited() && enqueue.isDeferred(context.getWallMillis());
         }
         return isDiskLimited()
-                || enqueue.arrivalNanos < liveTrafficEndNanos
+                || (enqueue.arrivalNanos < liveTrafficEndNanos && enqueue.arrivalNanos >= stallBacklogEndNanos)
                 || enqueue.call.tasks.get(0).options.hasFairnessKey();
     }
 
@@ -454,6 +458,7 @@ public final class WorkScheduler {
         if (windows.isStalled()) floodDetector.startPeriod(nowNanos);
         else if (windows.isWithholdingAll()) floodDetector.skipInterval(CHECK_INTERVAL_NANOS, nowNanos);
         floodDetector.updateState(nowNanos, hasRefusals, hasLongWait);
+        if (windows.isStalled()) stallBacklogEndNanos = nowNanos + STALL_BACKLOG_TIMEOUT_NANOS;
         windows.setCatchingUp(hasRefusals && !floodDetector.isFlooded() && !isDiskLimited());
         isOverloadLasting = floodDetector.isFlooded() || hasLastingRefusals;
         contendedCheckCount = isOverloadLasting && !regularEnqueues.isEmpty() ? contendedCheckCount + 1 : 0;

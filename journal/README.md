@@ -116,6 +116,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [The TypeScript SDK](typescript-sdk.md) | Keeping two SDKs alike |
 | [The Python and Go SDKs](python-and-go-sdks.md) | HTTP instead of a stream |
 | [The SQS adapter](sqs-adapter.md) | Where SQS FIFO and fenceq differ |
+| [The cost of a task on many queues](cost-of-peak.md) | Where the time of `peak` went before and after 0.5.1, every run, and what stands in the way |
 | [The peak workload](peak.md) | Where the time goes with 500,000 queues and 20,000 workers, and how the collapse beyond capacity was removed |
 | [Interfaces, payload sizes and skews](width.md) | Performance beyond the reference workload |
 

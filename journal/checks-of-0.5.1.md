@@ -22,6 +22,11 @@ A reviewer (a model) who wrote none of them read the changes of existing tests t
 
 That build precedes the fixes of priorities and of ages per task. No other workload was timed, and no fix by itself.
 
+## The scripts of known bugs at aaa11fc3
+
+Of the 60 scripts for losses, wrong answers and security, 58 passed in each of two runs. The other two wait for a cut of an empty store, which a follower no longer writes; with a fixed wait they passed once.
+Of the 42 for hangs and crashes, 41 passed in one run, and one gave no verdict. **None of the scripts has run on a later build as a set,** so the work on speed is checked only by CI and by new testers.
+
 ## Runs that failed
 
 | Run | Result |
@@ -30,3 +35,4 @@ That build precedes the fixes of priorities and of ages per task. No other workl
 | CI at a load average of 78 | `CatchUpTest` counted two copies instead of one, which was not traced. An expected failure of `LeaseLimitScenarioTest` passed in that build and failed again in the next (138 tasks against a bound of 140), so its bug is open and any change of timing can flip it. |
 | The scripts of the bugs of 0.4.0 and 0.4.1, at 42ebdb4b | 132 of 135 passed. Two could not build an earlier release without a network. In one, on CPUs that other work saturated, 22 old enqueues timed out after an outage of the store. |
 | `chaos --postgres --rate 300 --seed 4` on 3 shared CPUs, at ff780fba | No violation and no refusal, but a wait of 39 s |
+| CI of 299aead7 at a load average of up to 120 | `chaos` had waits of 54 s, and `CatchUpTest` again counted two copies. Neither was traced, and both passed at 2eada582. Three seeded tests failed, whose causes were fixed. |

@@ -33,6 +33,41 @@ CPU times are the differences of `/proc/PID/task/*/schedstat` over 15 s. The pha
 
 The machines were busy, so each part got less to do. No part had a hot spot, and each of the four (gateways, owners, replication and the store's state) had to halve.
 
+## The changes
+
+The parts have their own entries, with each change's gain and the failed attempts: [shared packets](shared-packets.md), [cold shards](cold-shards.md), [waiting tasks](waiting-tasks.md), [log entries](entry-cost.md),
+[the store's state](state-cost.md) and [the Java SDK](client-http2.md). For the behavior at the limit, see [turns by age](turns-by-age.md), [retry storms](retry-storms.md), [stalls](stall-backpressure.md) and [a machine's return](gentle-return.md).
+
+## Runs on the way
+
+These ran on an idle host of the same kind, alternating with 85d4e60a. Each build had its own generator, and the new one queues less, so a part of the gain in latency may be its own.
+The measured periods were 15 to 20 s. Every history passed its final check, unless a row says otherwise.
+
+| Workload | Build | Dispatch p99 (ms) | Server CPU per task (µs) |
+|---|---|---|---|
+| `peak`, 100,000 tasks/s | 85d4e60a | 318; 77; 157 | 134; 138; 139 |
+| | f267b82d | 31; 24; 26 | 118; 112; 116 |
+| `peak`, 150,000 tasks/s | 55f57527 | 72; 47; 49 | 88; 84; 83 |
+| `reference` | 85d4e60a | 9.4; 6.1; 6.1 | 286; 270; 277 |
+| | 55f57527 | 6.5; 6.5; 6.1 | 258; 259; 253 |
+| `peer-wide`, 360,000 tasks/s | 85d4e60a | 67; 50; 45 | 23.6; 22.2; 21.3 |
+| | 55f57527 | 113; 1,476; 54 | 25.9; 26.3; 23.7 |
+
+`peer-wide` had regressed, mostly in its owners, and [14058730](cold-shards.md) removed a part of that.
+
+### A machine is killed for 20 s
+
+`FAULTS=kill:1 SETUP_SECONDS=20 WARMUP_SECONDS=35 bin/peak-benchmark --rate 100000`. That is about 85% of what two machines completed under overload.
+
+| | 85d4e60a | 2eada582 |
+|---|---|---|
+| The p99 of the median healthy second (ms) | 62; 62; 42 | 22; 27; 24 |
+| The longest wait after the kill (s) | 13.6; 6.0; 5.2 | 5.8; 5.0; 4.0 |
+| Until the p99 stays below three times the healthy one (s) | Over 19; 8; over 19 | 13; 8; 5 |
+| The longest wait in the 30 s after the restart (s) | 38; 12.5; 9.9 | 1.9; 0.4; 0.5 |
+
+One run of 2eada582 at 150,000 tasks/s **failed.** The two machines completed 62,000 to 140,000 tasks/s, and 64,000 to 105,000 for the first 21 s after the restart. 1.7 of 11.6 million enqueues failed.
+
 ## Separate machines
 
 **Question for borrowed machines.** One host shares its caches, disk and network stack among the three machines and the generator. With three machines of 8 cores and separate generators, where 0.5.0 completed

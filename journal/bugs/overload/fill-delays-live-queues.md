@@ -21,6 +21,10 @@ Found by an independent tester (a model) with `bench backlog`: while 5 million t
 
 **A related bug,** which the simulation found on seed 56: an enqueue with a timeout of 63 ms yielded behind a fairness key's backlog until it was refused. A flow now yields only while all of its callers wait for at least 1 s.
 
+**Two regressions,** which 7 of the 3,800 cases of `AdmissionControlTest` showed. A trickle behind a backlog yielded although no other enqueue existed, which slowed that backlog's drain from a distant store by up to a sixth below its bound.
+Unless the disk is behind, it now yields only for 1 s after an enqueue that is behind no backlog. And after an outage of the store, a partition without leases looked like a backlog, so none yields for 5 s after a stall.
+Exempting only the stall itself did not suffice. The measurements below precede both rules.
+
 **Measurements.** Three replicas with three groups, one broker and the generator shared 6 cores and the disk of a busy host. Each row is one run of `bench backlog --tasks 360000 --payload-bytes 4096 --slots 2000`. The run of 5 million tasks was not repeated.
 
 | The limit | Build | Fill (tasks/s) | Live dispatch before the fill: p50, p99 (ms) | During it |

@@ -8,6 +8,6 @@ Found by an independent tester (a model), in the [request ages](../../request-ag
 
 **Rejected.** Creating the task would let a wrong wall clock repeat a payout. Refusing every age that reaches into an earlier tenure would fail real repeats at each change of owner.
 
-**Cost.** Such a call fails instead of creating its task. The record of a discarded task key now has its wall deadline; older records are judged as before.
+**Cost.** Such a call fails instead of creating its task, so the tester's script, which expects the task, still reports a fault. The record of a discarded task key now has its wall deadline; older records are judged as before.
 
 **Test.** `RequestAgeTest.callFromAnOutageAfterTheRetentionIsNoDuplicate`.

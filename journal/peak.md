@@ -132,7 +132,7 @@ Three sets of machines ran each case at the same time, in the order: kill after,
 | Live brokers removed | 3; 4; 3 | 0; 1; 0 |
 
 Two of the kills *after* began with a backlog of 20 s, because of steal. The overload runs ended before their backlog had drained. One earlier run on quiet machines completed 127,000 tasks/s, and was healthy again
-34 s after its load fell. [The manual](../docs/performance.md#many-queues-and-workers) has the runs at 40,000 tasks/s and without faults, and [Scaling](../docs/scaling.md#separate-machines) those of `scale`.
+34 s after its load fell. At 40,000 tasks/s, the longest waits were 19, 20 and 2.1 s after a kill, and 2.0, 48 and 18 s after the restart. Without a fault, the median second at 60,000 had a p99 of 787, 864 and 436 ms. [Scaling](../docs/scaling.md#separate-machines) has the runs of `scale`.
 
 Further runs *after*, on sets with up to 3.9 cores of steal: at 60,000 tasks/s, four completed 60,000, 63,000 (with a backlog), 52,000 and 54,000, and enqueues failed in the last. Only the first finished its check, with a p50 of 52 ms and a p99 of 3.3 s.
 Three more kills completed 55,000, 72,000 and 45,000, and then 54,000, 57,000 and 45,000, with waits of up to 74 s and no removal. Their counterparts *before* overlapped a file transfer, and are left out.

@@ -14,6 +14,7 @@ Elections, replication, and adding or removing replicas. The [journal](../../REA
 - [A replica change through the removed node could not be repeated](replica-change-through-removed-node.md)
 - [A restarted replica forgot its log hold](forgotten-log-hold.md)
 - [Adding and removing one replica removed it](replica-added-and-removed.md)
+- [An older status ended a confirmed log hold](older-status-ends-log-hold.md)
 - [No leader after a disk was lost while the leader removed itself](lost-disk-during-leader-removal.md)
 - [No leader after a replica missed a replica change](missed-replica-change.md)
 - [`store init` answered before the other nodes had joined](initialization-answered-early.md)

@@ -141,6 +141,8 @@ public final class LogRetention {
 
     private void recordHold(String peerName, LogHold hold) {
         LogHold previous = getHold(peerName);
+        // A status can be older than a request, so an expired hold never replaces a valid one.
+        if (!continuesFrom(hold.getIndex()) && continuesFrom(previous.getIndex())) return;
         if (hold.getIsReplaying()) {
             // From the end of its copy, the replica may fall behind by the base limit once more.
             long backlogBytes = previous.getIsReplaying() ? 0 : log.countBytesAfter(hold.getIndex());
@@ -150,7 +152,7 @@ public final class LogRetention {
                             .setExtraBytes(Math.max(previous.getExtraBytes(), backlogBytes))
                             .build());
         } else if (hold.getIndex() != previous.getIndex() || hold.getExtraBytes() > previous.getExtraBytes()) {
-            // A status can be older than a request, so the limit for one index only grows.
+            // Likewise, the limit for one index only grows.
             holdsByPeer.put(peerName, hold);
         }
     }

@@ -84,6 +84,23 @@ final class LogRetentionTest {
         assertTrue(retention.holdLog("b", request.setTerm(1).build()));
     }
 
+    @Test
+    void keepsAConfirmedHoldDespiteAnOlderStatusWithAnExpiredOne() {
+        LogHold expiredHold = LogHold.newBuilder().setIndex(5).build();
+        Map<String, GroupStatus> olderStatus =
+                Map.of("b", GroupStatus.newBuilder().setLogHold(expiredHold).build());
+        retention.recordStatuses(olderStatus);
+        appendThrough(60);
+        long index = log.getSnapshotIndex();
+        LogHold hold = LogHold.newBuilder().setIndex(index).setIsReplaying(true).build();
+        assertTrue(retention.holdLog(
+                "b", HoldLogRequest.newBuilder().setHold(hold).setTerm(1).build()));
+
+        retention.recordStatuses(olderStatus);
+        appendThrough(index + 39);
+        assertTrue(log.canSendEntriesAfter(index));
+    }
+
     private void appendThrough(long index) {
         while (log.lastIndex < index) retention.startSnapshotIfDue(++log.lastIndex);
     }

@@ -2,6 +2,7 @@
 
 Cluster identity, broker membership, and slow or broken links. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [A broker that had been cut off took all shards from a healthy one](returning-broker-excludes-healthy-one.md)
 - [`helm rollback` made an empty store of lost volumes](helm-rollback-initializes-store.md)
 - [A broker exits while the store restarts after a set's removal](broker-exit-during-store-restart.md)
 - [A broker joined a foreign cluster while its own was down (partly open)](only-foreign-nodes-answer.md)

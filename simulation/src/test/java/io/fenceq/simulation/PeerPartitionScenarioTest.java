@@ -6,10 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.simulation.cluster.SimulatedBroker;
+import io.fenceq.simulation.runtime.Network;
+import io.fenceq.simulation.runtime.SimulatedStore;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers do not reach each other, as after a firewall rule for the peer port. All of them reach the store. */
@@ -78,6 +83,35 @@ class PeerPartitionScenarioTest {
         scenario.runUntil(() -> scenario.cluster.getBroker("new-0").getCore().isReady()
                 && scenario.cluster.getBroker("new-1").getCore().isReady());
         assertFalse(scenario.cluster.getBroker("broker-0").getCore().isReady());
+    }
+
+    /** A machine's connections return at different times, because each has its own backoff. */
+    @ParameterizedTest
+    @CsvSource({"broker-0, broker-1", "broker-1, broker-0", "broker-2, broker-0"})
+    void brokerThatWasCutOffExcludesNoOtherAtItsReturn(String cutName, String lastReachedName) {
+        var scenario = new Scenario(3, 64);
+        Network network = scenario.cluster.getNetwork();
+        SimulatedBroker cutBroker = scenario.cluster.getBroker(cutName);
+        scenario.startWorker("worker", cutBroker, task -> CompletableFuture.completedFuture(null));
+        scenario.scheduler.runFor(SECOND);
+        List<String> otherNames = Stream.of(SimulatedStore.NAME, "broker-0", "broker-1", "broker-2")
+                .filter(name -> !name.equals(cutName))
+                .toList();
+        for (String name : otherNames) {
+            network.block(cutName, name);
+            network.block(name, cutName);
+        }
+        scenario.scheduler.runFor(20 * SECOND);
+
+        for (String name : otherNames) {
+            network.unblock(name, cutName);
+            if (!name.equals(lastReachedName)) network.unblock(cutName, name);
+        }
+        scenario.scheduler.schedule(SECOND, () -> network.unblock(cutName, lastReachedName));
+
+        var core = scenario.cluster.getBroker(lastReachedName).getCore();
+        assertFalse(scenario.scheduler.runUntil(() -> core.getStatus().assignedShardCount() == 0, 10 * SECOND));
+        assertTrue(cutBroker.getCore().isReady());
     }
 
     private static void forEachLink(Scenario scenario, BiConsumer<String, String> action) {

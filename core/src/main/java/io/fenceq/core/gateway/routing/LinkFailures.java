@@ -65,9 +65,7 @@ final class LinkFailures {
                         * MembershipView.getHeartbeatFactor(
                                 router.membership.getView().members().size()));
 
-        // A report must not end because the timeout has risen.
-        silentCheckCountsByIncarnation.replaceAll(
-                (incarnation, count) -> count >= maxCheckCount - 1 ? Integer.MAX_VALUE : count + 1);
+        silentCheckCountsByIncarnation.replaceAll((incarnation, count) -> advanceCount(count, maxCheckCount));
         boolean hasReported = !unreachableIncarnations.isEmpty();
         unreachableIncarnations = silentCheckCountsByIncarnation.entrySet().stream()
                 .filter(entry -> entry.getValue() >= maxCheckCount)
@@ -85,5 +83,15 @@ final class LinkFailures {
                         .setUnreachablePeers(UnreachablePeers.newBuilder().addAllIncarnations(unreachableIncarnations));
             }
         }
+    }
+
+    /**
+     * A report ends only with a frame from its peer. None begins while the store is silent too, because this broker is then the likelier
+     * cause. At its return, the report would exclude whichever healthy peer it reconnects to last.
+     */
+    private int advanceCount(int count, int maxCheckCount) {
+        if (count == Integer.MAX_VALUE) return count;
+        if (!router.membership.isViewFresh()) return 0;
+        return count >= maxCheckCount - 1 ? Integer.MAX_VALUE : count + 1;
     }
 }

@@ -29,12 +29,8 @@ The first version also counted the stream's delay. That is only an upper bound: 
 **Each task of a batch states its own age.** The request's age is that of its oldest task, and once [made a new task a duplicate](bugs/tasks/duplicate-by-age-of-other-task.md). It is now only an upper bound, and the owner refuses a task whose answer depends on it.
 The check against a restore still has one age per request, so the Python and Go SDKs combine only calls of the same 100 ms. Sending a younger call again [reordered tasks](bugs/sdks/python-and-go-resend-committed-batch.md).
 
-**The grace period is a constant 5 minutes.** A row's expiry must never fall (`ArchivedKeys`), and a share of the retention could, once an operator lowers that. Five minutes cover an SDK's call timeout of 30 s, an upload
-of 90 s and a transfer of 60 s together. A try that brokers have seen delayed for longer is refused. So is a call that is older than both the grace period and the retention, because its own task may be forgotten.
-
-**What remains.** A call that is older than the grace period, but younger than the retention, creates a task if it finds no row. It cannot have created one itself. But it may repeat an earlier call whose
-retention has ended since, and then it counts as made after the retention. Refusing it was rejected: the SDKs keep the age across an application's repeats of a suspended call, so on any queue older than its retention, every outage of
-over 5 minutes would leave all those keys suspended until a resume.
+**The grace period is a 24th of the retention, and at least 5 minutes.** Five minutes cover an SDK's call timeout of 30 s, an upload of 90 s and a transfer of 60 s together. A try that brokers have seen delayed for longer is refused.
+So is a call that is older than the grace period and finds no row. With a constant 5 minutes, such a call [created its task again](bugs/tasks/retry-after-grace-period.md).
 
 ## Requests without an age
 
@@ -44,5 +40,5 @@ refuse every retry for ever after a restore. A client that can send headers has 
 
 ## Cost
 
-A finished task's row and filter entry stay for 5 minutes more. That is 0.05% at the default retention, 8% at the hour of an SQS queue, and doubles them at a retention of 5 minutes. Rows that 0.5.0 wrote have no grace period.
+A finished task's row and filter entry stay for the grace period. That is 4% more at the default retention, 8% at the hour of an SQS queue, and doubles them at a retention of 5 minutes. Rows that 0.5.0 wrote have no grace period.
 A slow unary enqueue is copied once. The effect on throughput was not measured.

@@ -10,6 +10,7 @@ Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../RE
 - [A dry run of a purge never ended](dry-run-of-purge.md)
 - [A late copy of a creation undid a later deletion](creation-copy-undoes-deletion.md)
 - [A listing returned, and a purge cancelled, a task of another queue](listing-returns-task-of-another-queue.md)
+- [The copy of a denied change was applied](denied-change-applied-by-copy.md)
 - [A partly applied repair reported "not applied"](partial-repair-reports-not-applied.md)
 - [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)
 - [A purge dropped a pending cancellation of successors](purge-drops-pending-cancellation.md)

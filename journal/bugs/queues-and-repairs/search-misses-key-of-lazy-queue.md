@@ -8,6 +8,6 @@
 
 **Fix.** The gateway already lists the searched queues. For those with lazy partitions, it now probes the key's shards itself, as it does for the later partitions of a split.
 
-**Cost.** One more round for such a search. The listing has one page, so a prefix of over 500 queues can still miss a group in which only its later queues are searched.
+**Cost.** One more round for such a search. The first fix listed one page, so a prefix of over 500 queues still missed keys. The gateway now lists all pages, one round each, and reports the result as `truncated` if that takes over 1 s.
 
-**Test.** `SharedGroupTest.searchOfAQueueWithoutStoredPartitionsFindsTheOrderingKeysOfItsGroup`.
+**Test.** `SharedGroupTest.searchOfAQueueWithoutStoredPartitionsFindsTheOrderingKeysOfItsGroup` and `searchByAPrefixOfOver500QueuesFindsTheOrderingKeysOfTheirGroups`.

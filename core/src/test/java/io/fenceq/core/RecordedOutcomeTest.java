@@ -1,5 +1,6 @@
 package io.fenceq.core;
 
+import static io.fenceq.protocol.v1.ErrorCode.OVERLOADED;
 import static io.fenceq.protocol.v1.ErrorCode.PERMISSION_DENIED;
 import static io.fenceq.protocol.v1.ErrorCode.QUEUE_CONFLICT;
 import static io.fenceq.protocol.v1.ErrorCode.QUEUE_NOT_FOUND;
@@ -9,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -85,9 +85,54 @@ class RecordedOutcomeTest {
         broker.assertFails(PERMISSION_DENIED, pause);
         broker.setPrincipal(new Principal("scoped", "ID", EnumSet.allOf(Action.class), List.of("q", "foreign")));
 
-        boolean isApplied = broker.await(broker.submit(pause)).hasUpdateOrderingKey();
+        broker.assertFails(PERMISSION_DENIED, pause);
 
-        KnownIssue.expectFailure("the copy was applied", () -> assertFalse(isApplied, "the copy was applied"));
+        broker.setPrincipal(new Principal("scoped", "ID", EnumSet.allOf(Action.class), List.of(Principal.ALL_QUEUES)));
+        broker.assertFails(PERMISSION_DENIED, pause);
+        assertFalse(broker.call("get_ordering_key {queue: 'q' ordering_key: 'a'}")
+                .getGetOrderingKey()
+                .getPaused());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "create_queue {queue: 'other' ordering_group: 'other'",
+                "update_queue {queue: 'q' settings {paused: true}",
+                "delete_queue {queue: 'q'",
+                "update_group {group: 'g' partition_count: 2",
+                "set_rate_limit {rate_limit: 'limit' max_leased: 2",
+                "delete_rate_limit {rate_limit: 'limit'"
+            })
+    void changeThatTheGatewayHasDeniedStaysDeniedOnlyForItsToken(String change) {
+        broker.call(CREATION);
+        broker.call("set_rate_limit {rate_limit: 'limit' max_leased: 1}");
+        String request = change + " request_id: 'change'}";
+        broker.setPrincipal(createPrincipal("widened", EnumSet.of(Action.READ)));
+        broker.assertFails(PERMISSION_DENIED, request);
+        broker.restart();
+        broker.setPrincipal(createPrincipal("widened", EnumSet.allOf(Action.class)));
+
+        broker.assertFails(PERMISSION_DENIED, request);
+
+        broker.setPrincipal(createPrincipal("other", EnumSet.allOf(Action.class)));
+        broker.call(request);
+    }
+
+    @Test
+    void floodOfDeniedChangesIsRefusedWithoutRecords() {
+        broker.setPrincipal(createPrincipal("reader", EnumSet.of(Action.READ)));
+        for (int index = 0; index < 1_000; index++)
+            broker.submit("delete_queue {queue: 'q' request_id: '" + index + "'}");
+
+        broker.assertFails(OVERLOADED, "delete_queue {queue: 'q' request_id: 'last'}");
+
+        broker.advanceMillis(1_000);
+        broker.assertFails(PERMISSION_DENIED, "delete_queue {queue: 'q' request_id: 'last'}");
+    }
+
+    private static Principal createPrincipal(String name, EnumSet<Action> actions) {
+        return new Principal(name, "ID", actions, List.of(Principal.ALL_QUEUES));
     }
 
     @Test

@@ -13,7 +13,6 @@ import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An enqueue is judged by the time of its first try, and is not applied after its timeout. */
 class RequestAgeTest {
     private static final long RETENTION_MILLIS = 20_000;
+    private static final long GRACE_MILLIS = 600_000;
 
     private final SingleBroker broker = new SingleBroker();
 
@@ -173,8 +173,70 @@ class RequestAgeTest {
 
         broker.await(broker.submit(formatEnqueue("charge", "call_order {age_millis: " + (lateMillis + 5_000) + "}")));
 
-        List<String> taskKeys = broker.drainTasks();
-        KnownIssue.expectFailure("repeated tasks", () -> assertEquals(List.of(), taskKeys, "repeated tasks"));
+        assertEquals(List.of(), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "deduplication {id: 'id' window_millis: 1000}"})
+    void gracePeriodGrowsWithTheRetention(String deduplication) {
+        recreateQueue(24 * GRACE_MILLIS);
+        String charge = formatTask("a", "charge", deduplication);
+        broker.call("enqueue_tasks {" + formatTask("a", "first", deduplication) + charge + "}");
+        broker.drainTasks();
+        broker.advanceMillis(25 * GRACE_MILLIS - 10_000);
+        broker.restart();
+        String order = "call_order {age_millis: " + (GRACE_MILLIS - 5_000) + "}";
+
+        broker.call(order + " enqueue_tasks {" + charge + "}");
+        enqueueTask("refund", order);
+
+        assertEquals(List.of("refund"), broker.drainTasks());
+        broker.advanceMillis(60_000);
+        broker.assertFails(
+                UNAVAILABLE, formatEnqueue("charge", "call_order {age_millis: " + (GRACE_MILLIS + 55_000) + "}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 24 * GRACE_MILLIS})
+    void raisedRetentionDoesNotAdmitACallWhoseTaskIsForgotten(long retentionMillis) {
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        setRetention(2 * RETENTION_MILLIS);
+        setRetention(retentionMillis);
+        long ageMillis = RETENTION_MILLIS + TASK_KEY_GRACE_MILLIS + 60_000;
+        broker.advanceMillis(ageMillis);
+        broker.restart();
+
+        broker.assertFails(UNAVAILABLE, formatEnqueue("charge", "call_order {age_millis: " + ageMillis + "}"));
+    }
+
+    /** The store forbids an earlier expiry of an archived row. */
+    @Test
+    void taskKeyThatIsReusedUnderALowerRetentionKeepsItsGracePeriod() {
+        setRetention(24 * GRACE_MILLIS);
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        broker.advanceMillis(24 * GRACE_MILLIS + 1_000);
+        setRetention(RETENTION_MILLIS);
+        long taskId = enqueueTask("charge", "").getTaskId();
+        broker.restart();
+        broker.drainTasks();
+        broker.advanceMillis(GRACE_MILLIS);
+        broker.restart();
+
+        assertEquals(
+                taskId,
+                enqueueTask("charge", "call_order {age_millis: " + GRACE_MILLIS + "}")
+                        .getTaskId());
+    }
+
+    private void recreateQueue(long retentionMillis) {
+        broker.call("delete_queue {queue: 'q'}");
+        broker.createQueue("q", "task_key_retention_millis: " + retentionMillis);
+    }
+
+    private void setRetention(long retentionMillis) {
+        broker.call("update_queue {queue: 'q' settings {task_key_retention_millis: " + retentionMillis + "}}");
     }
 
     @Test

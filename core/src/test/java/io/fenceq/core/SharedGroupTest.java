@@ -21,7 +21,6 @@ import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.SearchTasksResponse;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -81,8 +80,7 @@ class SharedGroupTest {
 
         for (int index = 0; index < 500; index++) broker.createQueue("searched-" + index, "");
 
-        List<String> missedKeys = listMissedKeys("searched-");
-        KnownIssue.expectFailure("missed keys", () -> assertEquals(List.of(), missedKeys, "missed keys"));
+        assertEquals(List.of(), listMissedKeys("searched-"));
     }
 
     private List<String> listMissedKeys(String prefix) {

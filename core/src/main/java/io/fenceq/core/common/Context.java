@@ -15,7 +15,7 @@ public final class Context {
     /** An owner decides a request within this time of its arrival at the gateway, or never. */
     public static final long CALL_TIMEOUT_MILLIS = 5_000;
 
-    /** The row of a task key is stored for this long after its retention, for the enqueues that were first sent within it. */
+    /** The row of a task key is stored for at least this long after its retention. See {@link TaskKeyGrace}. */
     public static final long TASK_KEY_GRACE_MILLIS = Duration.ofMinutes(5).toMillis();
 
     /** The limit on delays and deduplication windows. */

@@ -70,6 +70,7 @@ public final class MutableTaskRecord {
     public int unconfirmedAttemptCount;
     public boolean isUnconfirmed;
     public boolean isPurged;
+    public long extraGraceMinutes;
     public @Nullable ByteString result;
     public boolean hasKeyReservation;
     public @Nullable TaskSignals signals;
@@ -117,6 +118,7 @@ public final class MutableTaskRecord {
         unconfirmedAttemptCount = record.getUnconfirmedAttemptCount();
         isUnconfirmed = record.getIsUnconfirmed();
         isPurged = record.getIsPurged();
+        extraGraceMinutes = record.getExtraGraceMinutes();
         result = record.hasResult() ? record.getResult() : null;
         hasKeyReservation = record.getHasKeyReservation();
         signals = record.hasSignals() ? record.getSignals() : null;
@@ -248,6 +250,7 @@ public final class MutableTaskRecord {
         output.writeVarint(TaskRecord.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, unconfirmedAttemptCount);
         if (isUnconfirmed) output.writeBool(TaskRecord.IS_UNCONFIRMED_FIELD_NUMBER, true);
         if (isPurged) output.writeBool(TaskRecord.IS_PURGED_FIELD_NUMBER, true);
+        output.writeVarint(TaskRecord.EXTRA_GRACE_MINUTES_FIELD_NUMBER, extraGraceMinutes);
         if (hasKeyReservation) output.writeBool(TaskRecord.HAS_KEY_RESERVATION_FIELD_NUMBER, true);
         output.writeFixed32(TaskRecord.ENQUEUE_CALL_ID_PREFIX_FIELD_NUMBER, enqueueCallIdPrefix);
         output.writeVarint(TaskRecord.FIRST_TASK_ID_FIELD_NUMBER, firstTaskId);

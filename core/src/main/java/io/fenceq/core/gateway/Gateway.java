@@ -18,6 +18,7 @@ import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.dispatch.Polls;
 import io.fenceq.core.gateway.dispatch.WorkerPools;
 import io.fenceq.core.gateway.feed.EventListings;
+import io.fenceq.core.gateway.request.ChangeDenials;
 import io.fenceq.core.gateway.request.ClusterRequests;
 import io.fenceq.core.gateway.request.GroupRequests;
 import io.fenceq.core.gateway.request.KeyHistoryPage;
@@ -74,6 +75,7 @@ public final class Gateway implements Role {
     private final UnaryRefusalPacer refusalPacer;
     private final QueueRequests queueRequests;
     private final GroupRequests groupRequests;
+    private final ChangeDenials changeDenials;
     private final EventListings eventListings;
     private final WaitingCalls waitingCalls;
     final TaskRequests taskRequests;
@@ -128,6 +130,7 @@ public final class Gateway implements Role {
 
         queueRequests = new QueueRequests(router, directory);
         groupRequests = new GroupRequests(router, directory.fanOutLimiter);
+        changeDenials = new ChangeDenials(router);
         eventListings = new EventListings(router, directory.fanOutLimiter);
         taskRequests = new TaskRequests(router, directory, validator);
         payloadRequests = new PayloadRequests(taskRequests);
@@ -195,8 +198,13 @@ public final class Gateway implements Role {
 
     private Runnable admitRequest(
             Principal principal, Request request, CallerStatus caller, Consumer<Response> callback) {
-        Problem problem = Permissions.findProblem(principal, request);
-        if (problem == null) problem = validator.findProblem(request);
+        Problem denial = Permissions.findProblem(principal, request);
+        // Only a valid change with a request ID has copies that could be applied later.
+        if (denial != null && !Changes.getRequestId(request).isEmpty() && validator.findProblem(request) == null) {
+            changeDenials.denyChange(new Call(context, principal, callback), request, denial);
+            return caller::markDisconnected;
+        }
+        Problem problem = denial != null ? denial : validator.findProblem(request);
         if (problem == null) problem = findTimeoutInPause(request);
         boolean isOverShare = problem == null && !queueShares.hasCapacity(request);
         if (problem != null || !admission.hasCapacity(request) || (isOverShare && !queueShares.admitsSample(request))) {
@@ -309,7 +317,8 @@ public final class Gateway implements Role {
                 taskRequests.routeByKey(call, request, query.getQueue(), query.getOrderingKey(), "");
             }
             case LIST_KEY_HISTORY -> new KeyHistoryPage(directory, call, request).start();
-            case UPDATE_ORDERING_KEY -> taskRequests.updateOrderingKey(call, request);
+            case UPDATE_ORDERING_KEY ->
+                taskRequests.updateOrderingKey(changeDenials.createRecordingPart(call, request), request);
             case COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE -> taskRequests.routeByReceipt(call, request);
             case ENQUEUE_TASKS -> taskRequests.enqueueTasks(call, request);
             case LIST_TASKS -> taskListings.listTasks(call, request.getListTasks());

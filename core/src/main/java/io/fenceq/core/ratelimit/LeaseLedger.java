@@ -106,6 +106,10 @@ public final class LeaseLedger {
         nextCountNanos = 0;
     }
 
+    public VersionedRate getRate() {
+        return rate;
+    }
+
     /** Returns whether a shard has yet to report. */
     public boolean isCounting() {
         return !uncountedShards.isEmpty();
@@ -136,7 +140,8 @@ public final class LeaseLedger {
 
         keepLatestLeasedCount(holder);
         putHolder(holder);
-        uncountedShards.clear(getShard(holderId));
+        // A report of an earlier version can precede leases that began while there was no limit.
+        if (request.getLimit().getRate().getVersion() >= rate.getVersion()) uncountedShards.clear(getShard(holderId));
         waiters.removeAbsentWaiters(shardNanos);
         waiters.settleGrant(holderId, previous.getGrantedCount(), request.getReturnedCount(), shardNanos, response);
         if (request.getRequestedCount() > 0) grantPermits(holderId, request.getRequestedCount(), shardNanos, response);

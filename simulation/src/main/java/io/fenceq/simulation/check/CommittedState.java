@@ -324,7 +324,8 @@ public final class CommittedState {
         task.expiresAtMillis = expiresAtMillis;
         if (CommittedTask.isRetired(record)) {
             task.expiresAtMillis = ArchivedKeys.toFinalExpiry(record.getDeadlineMillis());
-            long graceEndMillis = LongMath.saturatedAdd(task.expiresAtMillis, Context.TASK_KEY_GRACE_MILLIS);
+            long graceEndMillis = LongMath.saturatedAdd(
+                    task.expiresAtMillis, Context.TASK_KEY_GRACE_MILLIS + record.getExtraGraceMinutes() * 60_000);
             checkInvariant(
                     expiresAtMillis == ArchivedKeys.toFinalExpiry(graceEndMillis),
                     "the row of %s lacks its grace period",

@@ -21,6 +21,11 @@ public final class ChangeIds {
         return identifySubrequest(call, change, true);
     }
 
+    /** Returns a subrequest that has only the IDs of the step with which every copy of {@code change} begins in the catalog. */
+    public static ShardRequest.Builder forFirstStep(Call call, Request change) {
+        return identifySubrequest(call, change, change.hasDeleteQueue() || change.hasUpdateOrderingKey());
+    }
+
     /** Returns the subrequest that applies {@code change}. */
     public static ShardRequest.Builder createRequest(Call call, Request change) {
         return identifySubrequest(call, change, false).setRequest(change);

@@ -33,6 +33,9 @@ public final class TaskSearch {
     /** A prefix with at most this many queues needs no scan of the shards' idle partitions. */
     private static final int MAX_LISTED_QUEUES = 500;
 
+    /** If the queues of a prefix take longer to list, the result is truncated. */
+    private static final long MAX_LISTING_NANOS = Context.SECOND;
+
     private final Router router;
     private final Call call;
     private final Request request;
@@ -40,6 +43,8 @@ public final class TaskSearch {
     private final List<OrderingKeyMatch> orderingKeys = new ArrayList<>();
     private final List<ScheduledPartition> scheduledPartitions = new ArrayList<>();
     private final List<KeyProbe> keyProbes = new ArrayList<>();
+    private final Set<Long> lazyGroupIds = new HashSet<>();
+    private final long listingDeadlineNanos;
 
     // The searched shards are consecutive. nextShard counts from firstShard.
     private int firstShard;
@@ -47,52 +52,68 @@ public final class TaskSearch {
     private int nextShard;
     private int pendingCount;
     private List<Long> queueIds = List.of();
-    private boolean isAnyShardTruncated;
+    private boolean isIncomplete;
 
     public TaskSearch(Router router, Call call, Request request) {
         this.router = router;
         this.call = call;
         this.request = request;
         shardCount = router.context.layout.getShardCount();
+        listingDeadlineNanos = router.context.getNanos() + MAX_LISTING_NANOS;
     }
 
     public void start() {
         SearchTasksRequest search = request.getSearchTasks();
         String prefix = search.hasQueue() ? search.getQueue() : search.getPrefix();
-        // The row of a later step belongs to a queue that may lack the prefix.
-        if (prefix.isEmpty() || StepKey.parse(search.getText()) != null) {
-            searchShards();
-            return;
-        }
-        var listing = ListQueuesRequest.newBuilder().setPrefix(prefix).setPageSize(MAX_LISTED_QUEUES);
+        if (prefix.isEmpty()) searchShards();
+        else listQueues(prefix, "");
+    }
+
+    private void listQueues(String prefix, String pageToken) {
+        SearchTasksRequest search = request.getSearchTasks();
+        var listing = ListQueuesRequest.newBuilder()
+                .setPrefix(prefix)
+                .setPageToken(pageToken)
+                .setPageSize(MAX_LISTED_QUEUES);
         router.send(
                 call,
                 ShardRequest.newBuilder()
                         .setShard(Context.CATALOG_SHARD)
                         .setRequest(Request.newBuilder().setListQueues(listing)),
                 page -> {
-                    if (!page.getHasMore())
-                        queueIds = page.getQueuesList().stream()
-                                .map(QueueDescriptor::getQueueId)
-                                .toList();
-                    for (QueueDescriptor queue : page.getQueuesList()) {
-                        if (queue.getName().equals(search.getQueue())) limitToQueue(queue);
+                    List<QueueDescriptor> queues = page.getQueuesList();
+                    addLazyQueueProbes(queues);
+                    // The row of a later step belongs to a queue that may lack the prefix.
+                    if (pageToken.isEmpty() && StepKey.parse(search.getText()) == null) {
+                        if (queues.isEmpty()) {
+                            sendResponse(false);
+                            return;
+                        }
+                        if (!page.getHasMore())
+                            queueIds = queues.stream()
+                                    .map(QueueDescriptor::getQueueId)
+                                    .toList();
+                        if (queues.get(0).getName().equals(search.getQueue())) limitToQueue(queues.get(0));
                     }
-                    addLazyQueueProbes(page.getQueuesList());
-                    if (page.getQueuesCount() == 0) sendResponse(false);
-                    else searchShards();
+                    // A queue is the first of those with its name as their prefix.
+                    boolean needsNextPage = page.getHasMore() && !search.hasQueue();
+                    if (needsNextPage && router.context.getNanos() < listingDeadlineNanos) {
+                        listQueues(prefix, queues.get(queues.size() - 1).getName());
+                    } else {
+                        isIncomplete = needsNextPage;
+                        searchShards();
+                    }
                 });
     }
 
     /** A shard finds a group through a stored partition of a searched queue, and a queue with lazy partitions may have none there. */
     private void addLazyQueueProbes(List<QueueDescriptor> queues) {
         SearchTasksRequest search = request.getSearchTasks();
-        Set<Long> groupIds = new HashSet<>();
         for (QueueDescriptor queue : queues) {
             GroupRecord group = queue.getGroup();
             boolean isSearched = queue.getName().startsWith(search.getPrefix())
                     && (!search.hasQueue() || queue.getName().equals(search.getQueue()));
-            if (!isSearched || !queue.getHasLazyPartitions() || !groupIds.add(group.getGroupId())) continue;
+            if (!isSearched || !queue.getHasLazyPartitions() || !lazyGroupIds.add(group.getGroupId())) continue;
             int partition = Partitioning.getPartition(search.getText(), group.getPartitionCount());
             for (int index : GroupSplits.listLineage(partition, group.getEarlierPartitionCountsList())) {
                 keyProbes.add(KeyProbe.newBuilder()
@@ -131,7 +152,7 @@ public final class TaskSearch {
             SearchTasksResponse matches = response.getResponse().getSearchTasks();
             tasks.addAll(matches.getTasksList());
             matches.getOrderingKeysList().forEach(this::addOrderingKey);
-            isAnyShardTruncated |= matches.getTruncated();
+            isIncomplete |= matches.getTruncated();
             boolean isTruncated = Math.max(tasks.size(), orderingKeys.size()) > Paging.MAX_SEARCH_MATCHES;
             if (isTruncated) sendResponse(true);
             else if (nextShard < shardCount) searchNextShard();
@@ -171,7 +192,7 @@ public final class TaskSearch {
                         .addAllTasks(selectFirst(tasks, Comparator.comparing(TaskStatus::getQueue)))
                         .addAllOrderingKeys(
                                 selectFirst(orderingKeys, Comparator.comparing(OrderingKeyMatch::getOrderingGroup)))
-                        .setTruncated(isTruncated || isAnyShardTruncated)));
+                        .setTruncated(isTruncated || isIncomplete)));
     }
 
     private static <T> List<T> selectFirst(List<T> matches, Comparator<T> order) {

@@ -9,6 +9,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.QueueChanges;
 import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.common.TaskKeyGrace;
 import io.fenceq.core.format.ReplayRecords;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.CatalogRecord;
@@ -230,6 +231,7 @@ public final class CatalogOperation extends RequestOperation {
             if (!changeRateLimit(
                     queue.getSettings().getRateLimit(), next.getSettings().getRateLimit())) return;
             QueueChanges.countChanges(queue.getSettings(), next);
+            TaskKeyGrace.recordRetention(queue.getSettings(), next);
             if (queue.getLabelsCount() > 0) next.setHadLabels(next.getLabelsCount() == 0);
             row.setValue(next.build());
             if (catalogRow != null) {

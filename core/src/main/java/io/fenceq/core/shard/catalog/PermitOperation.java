@@ -99,7 +99,8 @@ public final class PermitOperation extends RequestOperation {
                     .getSource()
                     .sendNotice(
                             LeaseLedger.getShard(notice.getHolderId()),
-                            notice.setLimit(request.getRequestPermits().getLimit())
+                            notice.setLimit(request.getRequestPermits().getLimit().toBuilder()
+                                            .setRate(ledger.getRate()))
                                     .build());
         }
     }

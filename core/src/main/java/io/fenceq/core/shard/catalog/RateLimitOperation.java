@@ -62,7 +62,7 @@ public final class RateLimitOperation extends RequestOperation {
     private void setRateLimit(SetRateLimitRequest update) {
         ChangeRow change = requireNonNull(requireOwnChange());
         var row = requireRateLimit(this, update.getRateLimit());
-        if (isWaiting()) return;
+        if (isWaiting() || answerIfRefused()) return;
         if (change.getOutcome() == null) {
             RateLimitRecord previous = row.getValue();
             var limit = previous == null

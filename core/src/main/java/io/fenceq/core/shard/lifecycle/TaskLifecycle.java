@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.common.TaskKeyGrace;
 import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.CorrectionRecords;
 import io.fenceq.core.format.IndexEntry;
@@ -120,7 +121,9 @@ public final class TaskLifecycle implements DeadlineHandler, Preloadable {
         task.body = newTask.body;
         if (task.getState() != TaskState.TASK_STATE_UNSPECIFIED) {
             task.requireOwnRows();
+            long extraGraceMinutes = task.record.extraGraceMinutes;
             task.record = new MutableTaskRecord();
+            task.record.extraGraceMinutes = extraGraceMinutes;
         }
         MutableTaskRecord record = task.record;
         record.queueId = partition.getQueueId();
@@ -693,7 +696,11 @@ public final class TaskLifecycle implements DeadlineHandler, Preloadable {
     private void finishTask(TaskRow task, TaskState state) {
         releaseKey(task);
         countContinuedTask(task, -1);
-        setState(task, state, getRetentionEndMillis(partitions.getOriginPartition(task)));
+        QueuePartition origin = partitions.getOriginPartition(task);
+        setState(task, state, getRetentionEndMillis(origin));
+        task.record.extraGraceMinutes = Math.max(
+                task.record.extraGraceMinutes,
+                TaskKeyGrace.getExtraMinutes(origin.getSettings().getTaskKeyRetentionMillis()));
         task.body = null;
         history.addEntry(task);
         storage.waiters.wakeAfterCommit(task.digest);

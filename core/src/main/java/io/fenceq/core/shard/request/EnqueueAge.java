@@ -7,6 +7,8 @@ import static io.fenceq.core.common.Context.TASK_KEY_GRACE_MILLIS;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.common.TaskKeyGrace;
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.protocol.Enqueues;
 import org.jspecify.annotations.Nullable;
@@ -60,13 +62,13 @@ final class EnqueueAge {
                 + " ms, which is too long for taskKeyRetentionMillis=" + retentionMillis;
     }
 
-    /** Returns why the call must not create a task, or null if it may: the row of its own earlier task may be gone. */
-    static @Nullable String findExpiry(Shard shard, long firstTryMillis, long retentionMillis) {
+    /** Returns why the call must not create a task, or null if it may: a row that existed at or after its first try may be gone. */
+    static @Nullable String findExpiry(Shard shard, long firstTryMillis, QueueDescriptor queue) {
         long ageMillis = shard.tenure.getShardTimeMillis() - firstTryMillis;
-        if (retentionMillis == QueueDefaults.RETAIN_FOREVER
-                || ageMillis <= Math.max(retentionMillis, TASK_KEY_GRACE_MILLIS)) return null;
-        return "the call was first made over " + ageMillis + " ms ago, so its task may have been created and forgotten"
-                + " under taskKeyRetentionMillis=" + retentionMillis
+        long graceMillis = TaskKeyGrace.getShortestMillis(queue);
+        if (ageMillis <= graceMillis) return null;
+        return "the call was first made " + ageMillis + " ms ago, and queue=" + queue.getName()
+                + " keeps an expired task key for " + graceMillis + " ms, so its task may have run and been forgotten"
                 + "; if it has not run, resume its ordering key and make a new call";
     }
 

@@ -8,6 +8,7 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.NewTask;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.TaskKeyGrace;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
@@ -487,8 +488,7 @@ final class EnqueueOperation extends RequestOperation {
 
     private void checkNewTaskKey(Item item) {
         DeduplicationRow window = findOpenWindow(item);
-        String expiry = EnqueueAge.findExpiry(
-                shard, item.firstTryMillis, item.partition.getSettings().getTaskKeyRetentionMillis());
+        String expiry = EnqueueAge.findExpiry(shard, item.firstTryMillis, item.partition.getDescriptor());
         if (expiry != null) {
             refuseKey(item, ErrorCode.UNAVAILABLE, expiry);
         } else if (window == null
@@ -564,7 +564,8 @@ final class EnqueueOperation extends RequestOperation {
                 item.encodeKeyRow(),
                 window == null ? item.inherited.getWindow() : window.record,
                 item.contentDigest,
-                shard.lifecycle.getRetentionEndMillis(item.partition));
+                shard.lifecycle.getRetentionEndMillis(item.partition),
+                TaskKeyGrace.getExtraMinutes(item.partition.getSettings().getTaskKeyRetentionMillis()));
         item.partition.recordDiscardedTaskKey();
         return discardedTaskKey.record;
     }

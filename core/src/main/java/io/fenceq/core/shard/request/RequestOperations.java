@@ -5,6 +5,7 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.catalog.CatalogOperation;
+import io.fenceq.core.shard.catalog.DenialOperation;
 import io.fenceq.core.shard.catalog.GroupAccessOperation;
 import io.fenceq.core.shard.catalog.GroupOperation;
 import io.fenceq.core.shard.catalog.LabelMigrationOperation;
@@ -27,6 +28,7 @@ public final class RequestOperations {
         ShardRequest request = call.request;
         if (request.hasSyncPartition()) return new SyncPartitionOperation(shard, call);
         if (request.hasAdoptSplit()) return new AdoptSplitOperation(shard, call);
+        if (request.hasRecordDenial()) return new DenialOperation(shard, call);
         if (request.hasCheckGroupOfQueue()) return new GroupAccessOperation(shard, call);
         if (request.getScanTasks().getIsCountOnly()) return new CountPartitionsOperation(shard, call);
         if (request.hasScanTasks()) return new ScanTasksOperation(shard, call);

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.TaskKeyGrace;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
@@ -106,7 +107,8 @@ public final class DeduplicationRow extends Row {
             ByteString keyRow,
             DeduplicationRecord window,
             long contentDigest,
-            long retentionEndMillis) {
+            long retentionEndMillis,
+            long extraGraceMinutes) {
         loggedDigest = discarded.digest;
         replaceRecord(window.toBuilder()
                 .setKeyRow(keyRow)
@@ -116,6 +118,10 @@ public final class DeduplicationRow extends Row {
                 .setShardDeadlineMillis(retentionEndMillis)
                 .setWallDeadlineMillis(LongMath.saturatedAdd(
                         storage.context.getWallMillis(), retentionEndMillis - storage.tenure.getShardTimeMillis())));
+        record = record.toBuilder()
+                .setMinExpiryMillis(Math.max(
+                        record.getMinExpiryMillis(), TaskKeyGrace.getEndMillis(retentionEndMillis, extraGraceMinutes)))
+                .build();
     }
 
     /** Keeps the {@code snapshotId} of a purge for as long as an earlier window can be open. */
@@ -142,12 +148,8 @@ public final class DeduplicationRow extends Row {
     }
 
     private long getExpiryMillis() {
-        boolean isOfTaskKey = record.hasContentDigest();
-        long deadlineMillis = record.getShardDeadlineMillis();
         return Longs.max(
-                isOfTaskKey ? TaskRow.getRowExpiryMillis(deadlineMillis) : deadlineMillis,
-                record.getMinExpiryMillis(),
-                record.getKeyWindowsDeadlineMillis());
+                record.getShardDeadlineMillis(), record.getMinExpiryMillis(), record.getKeyWindowsDeadlineMillis());
     }
 
     @Override

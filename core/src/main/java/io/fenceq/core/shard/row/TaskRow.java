@@ -3,12 +3,11 @@ package io.fenceq.core.shard.row;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
+import io.fenceq.core.common.TaskKeyGrace;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RecordCopies;
@@ -476,16 +475,15 @@ public final class TaskRow extends DigestRow {
             putEntry(mutations, requireNonNull(timerKey), getTimerPointer());
         storedTimerKey = timerKey;
 
-        long expiresAtMillis = isRetired() ? getRowExpiryMillis(record.deadlineMillis) : Mutations.NEVER_EXPIRES;
+        long expiresAtMillis = isRetired() ? getRowExpiryMillis() : Mutations.NEVER_EXPIRES;
         TaskRecords.writeRecord(record, encoder.beginValue());
         storedBytes = encoder.putValue(mutations, encodeKey(), expiresAtMillis);
         if (isRetired()) storage.filters.recordRetiredTask(digest, expiresAtMillis);
         else storage.filters.recordUnretiredTask(record.keyRow);
     }
 
-    /** The grace period is constant, so a task that reuses an expired task key never gives its row an earlier expiry. */
-    static long getRowExpiryMillis(long retentionEndMillis) {
-        return ArchivedKeys.toFinalExpiry(LongMath.saturatedAdd(retentionEndMillis, Context.TASK_KEY_GRACE_MILLIS));
+    private long getRowExpiryMillis() {
+        return ArchivedKeys.toFinalExpiry(TaskKeyGrace.getEndMillis(record.deadlineMillis, record.extraGraceMinutes));
     }
 
     private void putEntry(Mutations.Builder mutations, byte[] key, IndexEntry entry) {

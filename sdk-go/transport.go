@@ -33,6 +33,9 @@ const (
 
 var addressPattern = regexp.MustCompile(`^([\w.-]+|\[[\da-fA-F:.]+\]):\d{1,5}$`)
 
+// A broker reads all of this request, and refuses it. It takes a second at the minimum rate.
+var linkProbeBody = fmt.Appendf(nil, "%-*s", minLinkBytesPerSecond, `{"tasks":[]}`)
+
 type jsonObject = map[string]any
 
 type request struct {
@@ -127,9 +130,17 @@ func (t *transport) exchangeMessages(ctx context.Context, b *broker, r request, 
 	}
 	defer b.monitorRequest(expire)()
 	defer t.recordUpload(r, time.Now())
-	timeout := t.computeTimeout(r)
-	timer := time.AfterFunc(timeout, expire)
-	defer timer.Stop()
+	timer := startResponseTimer(responseTimeout+r.wait, expire)
+	defer timer.stop()
+	if t.isLinkSlow() {
+		timer.extend(time.Duration(len(r.body)) * time.Second / minLinkBytesPerSecond)
+	} else if len(r.body) > minLinkBytesPerSecond {
+		// Without this, a buffered upload would look like a lost broker behind a load balancer.
+		probeContext := ctx
+		defer time.AfterFunc((responseTimeout+r.wait)/2, func() {
+			timer.extend(t.estimateTransferTime(probeContext, b, len(r.body)))
+		}).Stop()
+	}
 
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
@@ -138,19 +149,9 @@ func (t *transport) exchangeMessages(ctx context.Context, b *broker, r request, 
 		return newError("INVALID_ARGUMENT", "%v", err)
 	}
 	if len(r.body) > minLinkBytesPerSecond {
-		httpRequest.Body = io.NopCloser(progressReader{httpRequest.Body, func() {
-			if ctx.Err() == nil {
-				timer.Reset(timeout)
-			}
-		}})
+		httpRequest.Body = io.NopCloser(progressReader{httpRequest.Body, timer.restart})
 	}
-	httpRequest.Header.Set("Content-Type", "application/json")
-	for name, value := range r.headers {
-		httpRequest.Header.Set(name, value)
-	}
-	if token := t.tokens.getToken(t.logger); token != "" {
-		httpRequest.Header.Set("Authorization", "Bearer "+token)
-	}
+	t.setHeaders(httpRequest, r.headers)
 	httpResponse, err := t.httpClient.Do(httpRequest)
 	if err != nil && !isConnected.Load() {
 		return newError(CodeUnavailable, "cannot connect: %v", err)
@@ -159,7 +160,7 @@ func (t *transport) exchangeMessages(ctx context.Context, b *broker, r request, 
 	}
 	defer httpResponse.Body.Close()
 	b.recordProgress()
-	timer.Reset(bodyTimeout)
+	timer.setTimeout(bodyTimeout)
 	body, err := io.ReadAll(progressReader{httpResponse.Body, b.recordProgress})
 	if err != nil {
 		return newError(CodeOutcomeUnknown, "the response of %s is incomplete: %v", b.url, err)
@@ -168,13 +169,36 @@ func (t *transport) exchangeMessages(ctx context.Context, b *broker, r request, 
 	return parseResponse(httpResponse.StatusCode, body, response)
 }
 
-// computeTimeout returns how long the response to r may take after the socket has last accepted a part of r.
-func (t *transport) computeTimeout(r request) time.Duration {
-	timeout := responseTimeout + r.wait
-	if slowTime := t.slowUploadTime.Load(); slowTime != nil && time.Since(*slowTime) < slowUploadDuration {
-		timeout += time.Duration(len(r.body)) * time.Second / minLinkBytesPerSecond
+func (t *transport) setHeaders(httpRequest *http.Request, headers map[string]string) {
+	httpRequest.Header.Set("Content-Type", "application/json")
+	for name, value := range headers {
+		httpRequest.Header.Set(name, value)
 	}
-	return timeout
+	if token := t.tokens.getToken(t.logger); token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+token)
+	}
+}
+
+// estimateTransferTime extrapolates from a probe on a new connection. It returns 0 if that fails.
+func (t *transport) estimateTransferTime(ctx context.Context, b *broker, bodyBytes int) time.Duration {
+	probe, err := http.NewRequestWithContext(ctx, http.MethodPost, b.url+"/v1/tasks", bytes.NewReader(linkProbeBody))
+	if err != nil {
+		return 0
+	}
+	t.setHeaders(probe, nil)
+	t.httpClient.CloseIdleConnections()
+	startTime := time.Now()
+	response, err := t.httpClient.Do(probe)
+	if err != nil {
+		return 0
+	}
+	response.Body.Close()
+	return min(time.Since(startTime), time.Second) * time.Duration(bodyBytes) / minLinkBytesPerSecond
+}
+
+func (t *transport) isLinkSlow() bool {
+	slowTime := t.slowUploadTime.Load()
+	return slowTime != nil && time.Since(*slowTime) < slowUploadDuration
 }
 
 func (t *transport) recordUpload(r request, startTime time.Time) {

@@ -145,6 +145,24 @@ func TestLargeRequestLeavesConnectionsToLostBroker(t *testing.T) {
 	assertResult(t, client.SubmitTasks("q", TaskRequest{TaskKey: "charge", Payload: make([]byte, 1<<20)}), "")
 }
 
+func TestUploadThatProxyBuffersIsSentOnce(t *testing.T) {
+	t.Parallel()
+	const linkBytesPerSecond = 150_000
+	var uploadCount atomic.Int64
+	client := connectToHandler(t, ClientOptions{}, func(response http.ResponseWriter, r *http.Request) {
+		byteCount, _ := io.Copy(io.Discard, r.Body)
+		if byteCount > 1<<20 {
+			uploadCount.Add(1)
+		}
+		time.Sleep(time.Duration(byteCount) * time.Second / linkBytesPerSecond)
+		fmt.Fprint(response, `{"results": [{"task": {"taskId": "1"}}]}`)
+	})
+	assertResult(t, client.SubmitTasks("q", TaskRequest{TaskKey: "charge", Payload: make([]byte, 1<<20)}), "")
+	if count := uploadCount.Load(); count != 1 {
+		t.Fatalf("the task was uploaded %d times", count)
+	}
+}
+
 func TestWorkerEndsOnlyIfNewPollIsUnauthenticatedToo(t *testing.T) {
 	answerPoll := func(response http.ResponseWriter, _ *http.Request) { fmt.Fprint(response, "{}") }
 	refusal := refuseRequest("UNAUTHENTICATED", false)

@@ -117,6 +117,20 @@ def test_large_request_leaves_the_connections_to_a_lost_broker(
     assert len([line for line in ignored_requests if line.startswith(b"POST")]) == 1
 
 
+def test_upload_that_a_proxy_buffers_is_sent_once(broker: StubBroker, test_end: threading.Event) -> None:
+    link_bytes_per_second = 150_000
+
+    def answer_after_transfer(handler: StubHandler) -> None:
+        test_end.wait(int(handler.headers["Content-Length"]) / link_bytes_per_second)
+        handler.answer_change(next(request for _, _, request in broker.requests))
+
+    broker.script = [answer_after_transfer] * 4
+    with Client(broker.address) as client:
+        client.enqueue_task("q", TaskRequest("charge", bytes(1 << 20)))
+
+    assert len([request for _, _, request in broker.requests if request["tasks"]]) == 1
+
+
 def test_failure_before_the_connection_moves_to_the_next_broker(
     broker: StubBroker, monkeypatch: pytest.MonkeyPatch
 ) -> None:

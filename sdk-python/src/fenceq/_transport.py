@@ -33,6 +33,8 @@ _RESPONSE_TIMEOUT_SECONDS = 7.0
 # A proxy's buffer can hide an upload's progress. For this long after a slow one, timeouts allow for the minimum rate.
 _SLOW_UPLOAD_SECONDS = 60.0
 _MIN_LINK_BYTES_PER_SECOND = 32 << 10
+# A broker reads all of this request, and refuses it. It takes a second at the minimum rate.
+_LINK_PROBE_BODY = b'{"tasks":[]}'.ljust(_MIN_LINK_BYTES_PER_SECOND)
 _BODY_TIMEOUT_SECONDS = 90.0
 # Above the wait of a poll, so that an idle worker sends no probes.
 _SILENCE_SECONDS = 1.25
@@ -105,7 +107,8 @@ class Transport:
         session = self._get_session()
         timeout = asyncio.timeout(None)
         response_seconds = _RESPONSE_TIMEOUT_SECONDS + wait_seconds
-        if monotonic() < self._slow_upload_deadline:
+        is_link_slow = monotonic() < self._slow_upload_deadline
+        if is_link_slow:
             response_seconds += body_bytes / _MIN_LINK_BYTES_PER_SECOND
 
         def restart_timeout(seconds: float) -> None:
@@ -117,6 +120,14 @@ class Transport:
                 yield content[offset : offset + _UPLOAD_CHUNK_BYTES]
                 restart_timeout(response_seconds)
 
+        async def extend_timeout_for_link() -> None:
+            """Without it, a buffered upload would look like a lost broker behind a load balancer."""
+            nonlocal response_seconds
+            await asyncio.sleep(response_seconds / 2)
+            transfer_seconds = await self._estimate_transfer_seconds(broker, body_bytes)
+            response_seconds += transfer_seconds
+            restart_timeout((timeout.when() or 0) - asyncio.get_running_loop().time() + transfer_seconds)
+
         headers = self._get_headers()
         if call_headers:
             headers = {**headers, **call_headers}
@@ -124,6 +135,8 @@ class Transport:
         if body and body_bytes > _UPLOAD_CHUNK_BYTES:
             data, headers = stream_body(body), {**headers, "Content-Length": str(body_bytes)}
         start_time, state = monotonic(), start_request()
+        needs_link_probe = body_bytes > _MIN_LINK_BYTES_PER_SECOND and not is_link_slow
+        link_probe = asyncio.create_task(extend_timeout_for_link()) if needs_link_probe else None
         try:
             async with timeout:
                 self._monitor_request(broker, timeout)
@@ -147,10 +160,24 @@ class Transport:
                 failure = FenceqError("UNAVAILABLE", f"cannot connect to {broker.url}: {reason}")
         finally:
             broker.request_timeouts.discard(timeout)
+            if link_probe:
+                link_probe.cancel()
             if body_bytes > _MIN_LINK_BYTES_PER_SECOND and monotonic() - start_time >= _RESPONSE_TIMEOUT_SECONDS:
                 self._slow_upload_deadline = monotonic() + _SLOW_UPLOAD_SECONDS
         self.record_failure(broker, failure)
         raise failure
+
+    async def _estimate_transfer_seconds(self, broker: Broker, body_bytes: int) -> float:
+        """Extrapolates from a probe on a new connection. Returns 0 if that fails."""
+        self._discard_connections()
+        start_request()
+        start_time = monotonic()
+        try:
+            url, headers = broker.url + "/v1/tasks", self._get_headers()
+            async with self._get_session().post(url, data=_LINK_PROBE_BODY, headers=headers, allow_redirects=False):
+                return min(monotonic() - start_time, 1) * body_bytes / len(_LINK_PROBE_BODY)
+        except (aiohttp.ClientError, OSError, RuntimeError):
+            return 0
 
     def record_failure(self, broker: Broker, failure: FenceqError) -> None:
         if broker is self.broker and failure.code in ("UNAVAILABLE", "OUTCOME_UNKNOWN"):

@@ -14,9 +14,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -66,6 +68,7 @@ public final class OutboxRelay implements AutoCloseable {
     private final Duration retention;
     private final FenceqClient client;
     private final FenceqClient lockedRowClient;
+    private final QueueGroups groups;
     private final Thread thread = new Thread(this::runUntilClosed, "fenceq-outbox-relay");
     private final BlockingQueue<Batch> finishedBatches = new LinkedBlockingQueue<>();
     private final CountDownLatch closeSignal = new CountDownLatch(1);
@@ -83,6 +86,7 @@ public final class OutboxRelay implements AutoCloseable {
         this.retention = retention;
         client = FenceqClient.connect(options);
         lockedRowClient = FenceqClient.connect(options.withCallTimeout(LOCKED_TRY_TIMEOUT));
+        groups = new QueueGroups(client);
     }
 
     /** Starts a relay with the {@link #DEFAULT_RETENTION}. */
@@ -202,14 +206,18 @@ public final class OutboxRelay implements AutoCloseable {
         for (List<Row> batch : batches) sendBatch(session, batch, contentsById);
     }
 
-    /** A refused row can fail its whole batch, so each row that has failed is sent alone. */
-    private static List<Row> selectBatch(List<Row> rows) {
+    /**
+     * A refused row can fail its whole batch, so each row that has failed is sent alone. The client keeps the order only within an
+     * ordering group.
+     */
+    private List<Row> selectBatch(List<Row> rows) {
         int rowCount = 1;
         long byteCount = rows.get(0).byteCount();
         while (rowCount < rows.size()
                 && byteCount < MAX_BATCH_BYTES
                 && !rows.get(0).hasFailed()
-                && !rows.get(rowCount).hasFailed())
+                && !rows.get(rowCount).hasFailed()
+                && groups.haveSameGroup(rows.get(0).queue(), rows.get(rowCount).queue()))
             byteCount += rows.get(rowCount++).byteCount();
         return rows.subList(0, rowCount);
     }
@@ -241,6 +249,7 @@ public final class OutboxRelay implements AutoCloseable {
     private void recordResults(RelaySession session, List<Batch> batches) throws SQLException {
         List<Content> confirmedContents = new ArrayList<>();
         Map<Long, String> errorsByRowId = new LinkedHashMap<>();
+        Set<Long> firstRefusalRowIds = new HashSet<>();
         for (Batch batch : batches) {
             windows.removeBatch(batch.firstRow().relayKey());
             if (batch.firstRow().wasRefused()) lockedBatchCount--;
@@ -252,10 +261,18 @@ public final class OutboxRelay implements AutoCloseable {
                 if (failure != null && request.hasOrderingKey())
                     selectClient(batch.firstRow()).resumeOrderingKey(request.getQueue(), request.getOrderingKey());
                 if (batch.session() != session) continue;
-                if (failure == null) confirmedContents.add(enqueue.content());
-                else errorsByRowId.put(enqueue.content().rowId(), failure.toString());
+                if (failure == null) {
+                    confirmedContents.add(enqueue.content());
+                    continue;
+                }
+                errorsByRowId.put(enqueue.content().rowId(), failure.toString());
+                if (!batch.firstRow().hasFailed() && !failure.toString().contains("OUTCOME_UNKNOWN"))
+                    firstRefusalRowIds.add(enqueue.content().rowId());
             }
         }
+        // The other relay may still be trying such a row without its lock, so an operator must not take it for refused.
+        if (!firstRefusalRowIds.isEmpty() && session.hasClosingRelay())
+            errorsByRowId.keySet().removeAll(firstRefusalRowIds);
         session.recordConfirmations(confirmedContents);
         session.recordFailures(errorsByRowId);
         if (errorsByRowId.isEmpty() || System.nanoTime() - nextWarningNanos < 0) return;

@@ -45,7 +45,7 @@ final class RelaySession implements AutoCloseable {
     /** There is no watermark of IDs, which would skip a row whose transaction commits after one with a higher ID. */
     private static final String READ_PAGE = """
             SELECT id, relay_key, octet_length(payload) + octet_length(options), failure_count > 0,
-              retry_at > statement_timestamp(), last_error LIKE '%%OUTCOME_UNKNOWN:%%'
+              retry_at > statement_timestamp(), last_error LIKE '%%OUTCOME_UNKNOWN:%%', queue
             FROM fenceq_outbox WHERE relay_key > ? ORDER BY relay_key, id LIMIT %s""".formatted(PAGE_ROWS);
 
     private static final String READ_REQUESTS =
@@ -76,6 +76,10 @@ final class RelaySession implements AutoCloseable {
             FROM unnest(?::bigint[], ?::text[]) f(id, error)
             WHERE o.id = (SELECT id FROM fenceq_outbox WHERE id = f.id FOR UPDATE SKIP LOCKED)""";
 
+    private static final String HAS_CLOSING_RELAY = """
+            SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND mode = 'ShareLock' AND (classid::int, objid::int) = (%s)
+              AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))""".formatted(Outbox.CLOSING_LOCK);
+
     /** The next transaction of a deleted key creates its row again. */
     private static final String DELETE_EXPIRED_ROWS = """
             WITH expired AS (
@@ -97,7 +101,14 @@ final class RelaySession implements AutoCloseable {
      *
      * @param isInDoubt whether its latest try had an unknown outcome
      */
-    record Row(long id, String relayKey, int byteCount, boolean hasFailed, boolean isDelayed, boolean isInDoubt) {
+    record Row(
+            long id,
+            String relayKey,
+            int byteCount,
+            boolean hasFailed,
+            boolean isDelayed,
+            boolean isInDoubt,
+            String queue) {
         /** An operator may assume that such a row is not enqueued, and correct or delete it. */
         boolean wasRefused() {
             return hasFailed && !isInDoubt;
@@ -144,6 +155,15 @@ final class RelaySession implements AutoCloseable {
         }
     }
 
+    /** Returns whether this or another relay has called {@link #unlock}, so that two relays can have one row in flight. */
+    boolean hasClosingRelay() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(HAS_CLOSING_RELAY)) {
+            result.next();
+            return result.getBoolean(1);
+        }
+    }
+
     /** Returns the oldest rows of the keys after {@code relayKey}, ordered by key and ID. */
     List<Row> readPage(String relayKey) throws SQLException {
         List<Row> rows = new ArrayList<>();
@@ -157,7 +177,8 @@ final class RelaySession implements AutoCloseable {
                             row.getInt(3),
                             row.getBoolean(4),
                             row.getBoolean(5),
-                            row.getBoolean(6)));
+                            row.getBoolean(6),
+                            row.getString(7)));
                 }
             }
         }

@@ -1,6 +1,7 @@
 package io.fenceq.outbox;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -323,6 +324,40 @@ class OutboxTest {
             client.enqueueTask(queue, createTask("account-1", "charge"));
             closing.join();
         }
+    }
+
+    /** The closing relay and its successor can both have the row in flight, without its lock. */
+    @Test
+    void recordsNoFirstRefusalWhileRelayIsClosing() throws Exception {
+        Outbox.addTask(connection, "mistyped", createTask("account-1", "charge"));
+        try (var closing = new RelaySession(DATA_SOURCE)) {
+            assertTrue(closing.tryLock());
+            closing.unlock();
+            startRelay();
+            for (int index = 0; index < 10; index++) {
+                Outbox.addTask(connection, queue, createTask("account-2", "other-" + index));
+                postgres.waitUntilTrue("SELECT count(*) = 1 FROM fenceq_outbox");
+            }
+
+            assertFalse(closing.readPage("").get(0).hasFailed());
+        }
+        postgres.waitUntilTrue("SELECT count(*) = 1 FROM fenceq_outbox WHERE last_error LIKE '%QUEUE_NOT_FOUND%'");
+    }
+
+    @Test
+    void refusedRowHoldsBackLaterRowOfAnotherOrderingGroup() throws Exception {
+        String otherQueue = queue + "-other";
+        client.createQueue(otherQueue, otherQueue);
+        client.enqueueTask(otherQueue, TaskRequest.of("charge", "conflict").withOrderingKey("account-1"));
+        Outbox.addTask(connection, otherQueue, createTask("account-1", "charge"));
+        Outbox.addTask(connection, queue, createTask("account-1", "refund"));
+        startRelay();
+        postgres.waitUntilTrue("SELECT count(*) = 1 FROM fenceq_outbox WHERE failure_count > 2");
+
+        assertEquals(List.of(), listTaskKeys());
+
+        executeSql("DELETE FROM fenceq_outbox WHERE task_key = 'charge'");
+        assertEquals(List.of("refund"), receiveTaskKeys(1));
     }
 
     @Test

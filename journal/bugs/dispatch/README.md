@@ -13,6 +13,7 @@ Matching tasks with streams and polls. The [journal](../../README.md) lists the 
 - [A slow recall of credits cost a lost hand-out its attempt](slow-credit-recall-releases-task.md)
 - [A slow store group held every poll without a wait](poll-waits-for-slow-store-group.md)
 - [A stopped stream kept its slots during an outage](stopped-stream-keeps-slots.md)
+- [Polls that were over 5 minutes apart served only one partition](rare-polls-start-at-same-partition.md)
 - [A delayed report let a queue exceed `maxLeased`](delayed-report-exceeds-limit.md)
 - [A stopped stream that was lost twice stranded a task](stopped-stream-lost-twice.md)
 - [A task was pushed after go_away](push-after-go-away.md)

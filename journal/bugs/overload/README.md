@@ -12,6 +12,7 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [A takeover loaded all combined rows at once](takeover-loads-all-combined-rows.md)
 - [A throughput collapse that remains](open-throughput-collapses.md)
 - [Admission control missed its limits on some seeds](admission-control-seeds.md)
+- [Waiting feed readers excluded a large one for good](waiting-feed-readers-exclude-others.md)
 - [Admission control refused a load that fitted, after a store outage](refusals-outlast-store-outage.md)
 - [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)
 - [Callers without a token exhausted a broker's heap](client-port-memory.md)

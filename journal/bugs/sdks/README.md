@@ -20,6 +20,9 @@ The Java and TypeScript SDKs, and the HTTP and gRPC servers. The [journal](../..
 - [A shutdown during an outage stranded tasks](shutdown-in-outage.md)
 - [A worker of a slow broker joined another cluster](slow-broker-hint-unchecked.md)
 - [A worker on a slow link held tasks without running them](worker-on-slow-link.md)
+- [An outbox row overtook a refused row of another ordering group](outbox-order-across-groups.md)
+- [The outbox enqueued a deleted row after a relay was closed](outbox-refusal-beside-closing-relay.md)
+- [Python and Go aborted a slow upload behind a proxy](buffered-upload-aborted.md)
 - [An asyncio worker lost its leases when handlers used threads](python-default-executor.md)
 - [An empty token file ended the TypeScript lease thread](typescript-lease-thread-token.md)
 - [An error of the SDK counted as a task's failure](handler-without-thread.md)

@@ -10,7 +10,6 @@ Found by an independent tester (a model).
 `Expect: 100-continue` was rejected, because it misses a broker that is lost during the request.
 
 **Cost.** Behind a proxy that buffers over 7 s of a slow link, the first large request is sent twice. Another tester showed that the call then fails if one transfer needs over 23 s of its 30 s, where 0.5.0 succeeded.
-That is open (`test_upload_that_a_proxy_buffers_is_sent_once`). The client sees the same in both cases: an accepted body, no response, and probes that succeed on other connections. A second try beside the first would halve the slow link's rate.
-A fix needs the broker to report an upload's progress.
+That [has been fixed](buffered-upload-aborted.md).
 
 **Test.** `test_large_request_leaves_the_connections_to_a_lost_broker`, and the same for Go.

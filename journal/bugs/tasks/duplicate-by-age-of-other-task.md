@@ -10,6 +10,6 @@ The owner evaluates both bounds, and refuses the task's ordering key if they dis
 
 **Rejected.** Splitting a request by age would break the atomicity of a call. Judging a task of unknown age as new would run a real repeat twice.
 
-**Cost.** A batch that is older than 100 ms takes about 5 more bytes per task, which count toward its size limit. An SDK of 0.5.0 can be refused for up to 5 minutes after a retention's end. Throughput was not measured.
+**Cost.** A batch that is older than 100 ms takes about 5 more bytes per task. An SDK of 0.5.0 can be refused for up to 5 minutes after a retention's end. Throughput was not measured.
 
 **Tests.** `RequestAgeTest.eachTaskOfABatchIsJudgedByItsOwnAge`, `ageOfAnotherTaskMakesNoDuplicate` and `uploadCountsForEveryTaskOfABatch`, and in each SDK the test that each task of a repeated batch states its own age.

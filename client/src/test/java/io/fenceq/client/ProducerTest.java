@@ -15,6 +15,7 @@ import com.google.protobuf.ByteString;
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
 import io.fenceq.client.producer.Producer;
 import io.fenceq.protocol.ContentDigest;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CallOrder;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -708,6 +710,29 @@ class ProducerTest {
 
         takeEnqueue("small");
         assertEquals(ErrorCode.PAYLOAD_TOO_LARGE, getFailure(oversized).getCode());
+    }
+
+    @Test
+    void retriesBatchThatItsAgesTakeBeyondTheSizeLimit() {
+        var tasks = IntStream.range(0, 1_000)
+                .mapToObj(index -> TaskRequest.of("task-" + (1_000 + index), new byte[4_170])
+                        .withOrderingKey("k")
+                        .toProto("q"))
+                .toList();
+        producer.enqueueTasks(
+                tasks,
+                tasks.stream()
+                        .map(task -> new CompletableFuture<EnqueueTaskResponse>())
+                        .toList());
+        Request firstTry = getStream().takeRequest();
+        assertTrue(
+                firstTry.getSerializedSize() <= Enqueues.MAX_BATCH_BYTES, () -> "size=" + firstTry.getSerializedSize());
+        environment.advance(200);
+
+        getStream().refuse(firstTry, ErrorCode.OUTCOME_UNKNOWN);
+        environment.advance(500);
+
+        assertTrue(getStream().takeRequest().getSerializedSize() > Enqueues.MAX_BATCH_BYTES);
     }
 
     @Test

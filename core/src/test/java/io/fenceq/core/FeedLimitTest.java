@@ -48,6 +48,36 @@ class FeedLimitTest {
     }
 
     @Test
+    void waitsOfSmallReadersRefuseNoLargeReader() {
+        SingleBroker broker = createFeed(/* maxPendingBytes= */ 1 << 16);
+        broker.call("create_queue {queue: 'small' ordering_group: 'small' partition_count: 8}");
+        broker.call("update_group {group: 'small' event_retention_millis: 60000}");
+        for (int index = 0; index < 60; index++) broker.submit("list_events {group: 'small' wait_millis: 20000}");
+        broker.advanceMillis(1_000);
+
+        broker.call("list_events {group: 'payments'}");
+    }
+
+    @Test
+    void longestWaitEndsForAReaderThatWouldBeRefused() {
+        SingleBroker broker = createFeed(/* maxPendingBytes= */ 1 << 20);
+        List<List<Response>> readers = Stream.generate(
+                        () -> broker.submit("list_events {group: 'payments' wait_millis: 60000}"))
+                .limit(7)
+                .toList();
+        broker.advanceMillis(10_000);
+
+        broker.call("list_events {group: 'payments'}");
+
+        String cursor = Iterables.getOnlyElement(
+                        readers.stream().flatMap(List::stream).toList())
+                .getListEvents()
+                .getCursor();
+        broker.enqueueTasks("charges", "account", "a");
+        assertEquals(1, readPages(broker, cursor).get(0).getEventsCount());
+    }
+
+    @Test
     void disconnectedReadersRefuseNoOtherReader() throws TextFormat.ParseException {
         SingleBroker broker = createFeed(/* maxPendingBytes= */ 1 << 20);
         Request listing = TextFormat.parse("list_events {group: 'payments' wait_millis: 20000}", Request.class);

@@ -8,10 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import io.fenceq.core.access.Principal;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +139,28 @@ class RequestAgeTest {
                 .getResults(0)
                 .getTask()
                 .getDuplicate());
+    }
+
+    @Test
+    void agesDoNotCountTowardTheSizeLimitOfABatch() {
+        var request = Request.newBuilder();
+        var batch = request.getEnqueueTasksBuilder();
+        for (int index = 0; index < 4; index++)
+            batch.addTasksBuilder()
+                    .setQueue("q")
+                    .setTaskKey("task-" + index)
+                    .setPayload(ByteString.copyFrom(new byte[1 << 20]));
+        var lastTask = batch.getTasksBuilder(3);
+        int excessBytes = batch.build().getSerializedSize() - Enqueues.MAX_BATCH_BYTES;
+        ByteString payload = lastTask.getPayload();
+        batch.getTasksBuilderList().forEach(task -> task.setAgeMillis(1_000));
+
+        for (int addedBytes = 1; addedBytes >= 0; addedBytes--) {
+            lastTask.setPayload(payload.substring(excessBytes - addedBytes));
+            List<Response> responses = new ArrayList<>();
+            var unused = broker.getGateway().submit(Principal.ANONYMOUS, request.build(), responses::add);
+            assertEquals(addedBytes == 0, broker.await(responses).hasEnqueueTasks());
+        }
     }
 
     @Test

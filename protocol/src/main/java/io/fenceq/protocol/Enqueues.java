@@ -2,6 +2,7 @@ package io.fenceq.protocol;
 
 import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.RequestOrBuilder;
 import io.fenceq.protocol.v1.Response;
@@ -20,6 +21,14 @@ public final class Enqueues {
     /** Returns the age that the client states for the oldest task of the request. */
     public static long getOldestAgeMillis(CallOrder order) {
         return Math.max(order.getAgeMillis(), order.getRetryAgeMillis());
+    }
+
+    /** Returns whether {@code batch} exceeds its size limit. The ages do not count, because a retry adds them. */
+    public static boolean isTooLarge(EnqueueTasksRequest batch) {
+        if (batch.getSerializedSize() <= MAX_BATCH_BYTES) return false;
+        EnqueueTasksRequest.Builder firstTry = batch.toBuilder();
+        firstTry.getTasksBuilderList().forEach(EnqueueTaskRequest.Builder::clearAgeMillis);
+        return firstTry.build().getSerializedSize() > MAX_BATCH_BYTES;
     }
 
     /** Returns 0 if {@code request} is no enqueue. */

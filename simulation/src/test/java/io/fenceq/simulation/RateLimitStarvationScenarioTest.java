@@ -2,7 +2,6 @@ package io.fenceq.simulation;
 
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,9 +112,7 @@ class RateLimitStarvationScenarioTest {
 
         scenario.scheduler.runFor(3 * handlerNanos);
 
-        Executable check = () -> assertEquals(2, handledQueues.elementSet().size(), "a queue starves");
-        if (handlerMillis > 300_000) KnownIssue.expectFailure("a queue starves", check);
-        else assertDoesNotThrow(check);
+        assertEquals(2, handledQueues.elementSet().size(), "a queue starves");
     }
 
     @Test

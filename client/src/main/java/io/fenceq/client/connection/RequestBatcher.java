@@ -1,5 +1,6 @@
 package io.fenceq.client.connection;
 
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -14,7 +15,8 @@ import java.util.function.LongSupplier;
 
 /** Holds a connection's unsent requests, and packs them into frames, the earliest deadline first. */
 final class RequestBatcher {
-    private static final int MAX_REQUEST_BYTES = 4 << 20;
+    /** Leaves room for the ages that a retry adds, so that only the broker refuses a batch near its limit. */
+    private static final int MAX_REQUEST_BYTES = Enqueues.MAX_BATCH_BYTES + (64 << 10);
 
     /** A broker refuses a frame with over 262,144 fields, and a field has at least 2 bytes. */
     private static final int MAX_FRAME_BYTES = 500 << 10;

@@ -15,6 +15,7 @@ import io.fenceq.core.environment.Role;
 import io.fenceq.core.environment.RoleExecutor;
 import io.fenceq.core.gateway.directory.LabelMigration;
 import io.fenceq.core.gateway.directory.QueueDirectory;
+import io.fenceq.core.gateway.dispatch.PollIntervals;
 import io.fenceq.core.gateway.dispatch.Polls;
 import io.fenceq.core.gateway.dispatch.WorkerPools;
 import io.fenceq.core.gateway.feed.EventListings;
@@ -123,7 +124,11 @@ public final class Gateway implements Role {
         routedStreamsBySelectors = identity.index == 0
                 ? ConcurrentHashMultiset.create()
                 : identity.gateways.get(0).routedStreamsBySelectors;
-        pools = new WorkerPools(router, directory, outputBudget);
+        pools = new WorkerPools(
+                router,
+                directory,
+                outputBudget,
+                identity.index == 0 ? new PollIntervals() : identity.gateways.get(0).pools.pollIntervals);
         router.setListener(pools);
         inputScheduler = new InputScheduler(context, router.pauses, queueShares::countTasks);
         advertisedOwners = new AdvertisedOwners(router.membership, context.layout.getShardCount());

@@ -2,17 +2,22 @@ package io.fenceq.core.gateway.dispatch;
 
 import static io.fenceq.core.common.Context.SECOND;
 
+import com.google.common.primitives.Longs;
 import io.fenceq.core.common.HeapSizes;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and closes the pools of one gateway, and limits their memory, which also limits that at the owners. */
@@ -25,6 +30,11 @@ public final class PoolRegistry {
      * each poll of a worker with long tasks would otherwise serve the same queue.
      */
     private static final long BUSY_LINGER_NANOS = 300 * SECOND;
+
+    /** A pool whose next poll has come after its expiry then stays for this multiple of that interval, up to the limit. */
+    private static final int LINGER_PER_POLL_INTERVAL = 4;
+
+    private static final long MAX_BUSY_LINGER_NANOS = 86_400 * SECOND;
 
     // The heap size of a pool and of each of its selectors, at this gateway and one owner, without the selectors' text.
     private static final int POOL_BYTES = 1_024;
@@ -41,7 +51,8 @@ public final class PoolRegistry {
     // The pools without a session, in the order of their expiry.
     private final ObjectLinkedOpenHashSet<WorkerPool> idlePools = new ObjectLinkedOpenHashSet<>();
     // Likewise, for those whose last poll has returned tasks.
-    private final ObjectLinkedOpenHashSet<WorkerPool> busyPools = new ObjectLinkedOpenHashSet<>();
+    private final Set<WorkerPool> busyPools = new TreeSet<>(
+            Comparator.<WorkerPool>comparingLong(pool -> pool.expiryNanos).thenComparingLong(pool -> pool.id));
     private long byteCount;
 
     PoolRegistry(WorkerPools pools) {
@@ -74,6 +85,7 @@ public final class PoolRegistry {
         WorkerPool pool = poolsBySelectors.get(key);
         if (pool == null) {
             pool = new WorkerPool(pools, pools.createId(), key);
+            pool.busyLingerNanos = chooseBusyLingerNanos(key);
             poolsBySelectors.put(key, pool);
             poolsById.put(pool.id, pool);
             byteCount += estimateBytes(pool);
@@ -85,12 +97,25 @@ public final class PoolRegistry {
         return pool;
     }
 
+    private long chooseBusyLingerNanos(List<String> key) {
+        long intervalNanos =
+                pools.pollIntervals.takeIntervalNanos(key, pools.context.toClockNanos(pools.context.getNanos()));
+        return Longs.constrainToRange(
+                LINGER_PER_POLL_INTERVAL * intervalNanos, BUSY_LINGER_NANOS, MAX_BUSY_LINGER_NANOS);
+    }
+
+    private void recordExpiredPool(WorkerPool pool) {
+        if (pools.context.getNanos() >= pool.expiryNanos)
+            pools.pollIntervals.recordExpiry(
+                    pool.selectors, pools.context.toClockNanos(pool.expiryNanos - pool.busyLingerNanos));
+    }
+
     /** A stream's worker has usually moved, and its pool would only attract announcements and credit requests. */
     void leavePool(Session session) {
         WorkerPool pool = session.pool;
         if (--pool.sessionCount > 0) return;
         if (session instanceof PollSession poll && poll.hasTasks()) {
-            pool.expiryNanos = pools.context.getNanos() + BUSY_LINGER_NANOS;
+            pool.expiryNanos = pools.context.getNanos() + pool.busyLingerNanos;
             busyPools.add(pool);
         } else if (session instanceof PollSession) {
             pool.expiryNanos = pools.context.getNanos() + LINGER_NANOS;
@@ -106,11 +131,11 @@ public final class PoolRegistry {
     }
 
     private void closeIdlePools(long maxBytes) {
-        closePools(idlePools, maxBytes);
-        closePools(busyPools, maxBytes);
+        closePools(idlePools, maxBytes, pool -> {});
+        closePools(busyPools, maxBytes, this::recordExpiredPool);
     }
 
-    private void closePools(Iterable<WorkerPool> poolsInExpiryOrder, long maxBytes) {
+    private void closePools(Iterable<WorkerPool> poolsInExpiryOrder, long maxBytes, Consumer<WorkerPool> onClosed) {
         for (Iterator<WorkerPool> iterator = poolsInExpiryOrder.iterator(); iterator.hasNext(); ) {
             WorkerPool pool = iterator.next();
             if (byteCount <= maxBytes && pools.context.getNanos() < pool.expiryNanos) return;
@@ -120,6 +145,7 @@ public final class PoolRegistry {
             poolsBySelectors.remove(pool.selectors);
             byteCount -= estimateBytes(pool);
             pool.subscriptions.close();
+            onClosed.accept(pool);
         }
     }
 

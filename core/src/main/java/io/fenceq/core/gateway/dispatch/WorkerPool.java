@@ -78,6 +78,7 @@ public final class WorkerPool {
 
     int sessionCount;
     long expiryNanos;
+    long busyLingerNanos;
     boolean isChanged;
 
     private final WorkerPools pools;

@@ -36,6 +36,7 @@ public final class WorkerPools implements Router.Listener {
     final Router router;
     final QueueDirectory directory;
     public final OutputThrottle outputThrottle;
+    public final PollIntervals pollIntervals;
     public final PoolRegistry registry = new PoolRegistry(this);
 
     // Maintained by PoolSubscriptions, so that periodic work need not visit every pool.
@@ -55,7 +56,9 @@ public final class WorkerPools implements Router.Listener {
     private long nextId;
     private long nextLookUpNanos;
 
-    public WorkerPools(Router router, QueueDirectory directory, MemoryBudget outputBudget) {
+    public WorkerPools(
+            Router router, QueueDirectory directory, MemoryBudget outputBudget, PollIntervals pollIntervals) {
+        this.pollIntervals = pollIntervals;
         this.router = router;
         this.directory = directory;
         context = router.context;

@@ -62,7 +62,7 @@ final class EventListing {
         this.request = request;
         context = listings.router.context;
         waitEndNanos = call.deadlineNanos - Call.TIMEOUT_NANOS;
-        waitTimer = context.timers.create(() -> reply(ListEventsResponse.newBuilder()));
+        waitTimer = context.timers.create(this::replyWithoutEvents);
         round = createRound();
     }
 
@@ -104,7 +104,7 @@ final class EventListing {
         endWait();
         round = createRound();
         if (response.hasProblem()) round.reply(response);
-        else if (call.caller.isDisconnected()) reply(ListEventsResponse.newBuilder());
+        else if (call.caller.isDisconnected()) replyWithoutEvents();
         else lookUpGroup();
     }
 
@@ -181,13 +181,14 @@ final class EventListing {
                     cursor.positions.clear();
                     cursor.positions.addAll(positions);
                     if (cursor.hasRemainingEvents()) readPage();
-                    else if (context.getNanos() >= waitEndNanos) reply(ListEventsResponse.newBuilder());
+                    else if (context.getNanos() >= waitEndNanos) replyWithoutEvents();
                     else if (!call.isAnswered()) beginWait();
                 });
     }
 
     private void beginWait() {
         waitTimer.scheduleBy(waitEndNanos);
+        listings.recordWaitStart(this, reservedPartitionCount);
         for (int partition = 0; partition < cursor.positions.size(); partition++) {
             ShardRequest.Builder watch = createRead(partition);
             watch.getReadFeedBuilder().setWaits(true).setPartitionCount(group.getPartitionCount());
@@ -199,6 +200,7 @@ final class EventListing {
 
     private void endWait() {
         waitTimer.cancel();
+        listings.recordWaitEnd(this);
         for (ShardRequest watch : watches) listings.removeWatch(watch, this);
         watches.clear();
     }
@@ -303,6 +305,10 @@ final class EventListing {
         return ShardRequest.newBuilder()
                 .setShard((group.getFirstShard() + partition) % context.layout.getShardCount())
                 .setReadFeed(read);
+    }
+
+    void replyWithoutEvents() {
+        reply(ListEventsResponse.newBuilder());
     }
 
     private void reply(ListEventsResponse.Builder result) {

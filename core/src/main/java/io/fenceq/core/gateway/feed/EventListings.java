@@ -3,6 +3,7 @@ package io.fenceq.core.gateway.feed;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.gateway.directory.FanOutLimiter;
@@ -12,6 +13,7 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.ListEventsRequest;
 import io.fenceq.protocol.v1.Response;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +26,16 @@ public final class EventListings {
     /** A reader's position, watch and subrequest for one partition. */
     private static final int PARTITION_BYTES = 300;
 
-    /** Readers of up to this many partitions are limited only by the number of requests, so large ones cannot exclude them. */
+    /** Readers of up to this many partitions are limited only by the number of requests, so they and the large ones cannot exclude each other. */
     private static final int SMALL_PARTITION_COUNT = 8;
+
+    /** After this time, a waiting reader gives its part of the budget to one that would be refused. */
+    private static final long MIN_WAIT_NANOS = 5 * Context.SECOND;
 
     final Router router;
     final FanOutLimiter fanOutLimiter;
     private final Map<ShardRequest, Set<EventListing>> listingsByWatch = new HashMap<>();
+    private final Map<EventListing, Long> waitStartNanosByLargeListing = new LinkedHashMap<>();
     private long reservedPartitionCount;
 
     public EventListings(Router router, FanOutLimiter fanOutLimiter) {
@@ -44,16 +50,39 @@ public final class EventListings {
 
     /** Raises a reader's reservation from {@code heldCount} to {@code partitionCount}. A reader of any size fits while the limit is not reached. */
     boolean tryReservePartitions(int heldCount, int partitionCount) {
-        if (partitionCount > SMALL_PARTITION_COUNT
-                && (reservedPartitionCount - heldCount) * PARTITION_BYTES
-                        >= 2 * router.context.options.maxPendingBytes()) return false;
-        reservedPartitionCount += partitionCount - heldCount;
+        if (isSmall(partitionCount)) return true;
+        int chargedCount = isSmall(heldCount) ? 0 : heldCount;
+        while ((reservedPartitionCount - chargedCount) * PARTITION_BYTES
+                >= 2 * router.context.options.maxPendingBytes()) {
+            if (!endLongestWait()) return false;
+        }
+        reservedPartitionCount += partitionCount - chargedCount;
         return true;
     }
 
     void releasePartitions(int partitionCount) {
-        reservedPartitionCount -= partitionCount;
+        if (!isSmall(partitionCount)) reservedPartitionCount -= partitionCount;
         checkState(reservedPartitionCount >= 0, "feed readers have released more partitions than they reserved");
+    }
+
+    void recordWaitStart(EventListing listing, int partitionCount) {
+        if (!isSmall(partitionCount)) waitStartNanosByLargeListing.put(listing, router.context.getNanos());
+    }
+
+    void recordWaitEnd(EventListing listing) {
+        waitStartNanosByLargeListing.remove(listing);
+    }
+
+    /** Readers of idle feeds would otherwise hold the budget from one wait to the next. Returns false if no wait is long enough. */
+    private boolean endLongestWait() {
+        var longest = Iterables.getFirst(waitStartNanosByLargeListing.entrySet(), null);
+        if (longest == null || router.context.getNanos() - longest.getValue() < MIN_WAIT_NANOS) return false;
+        longest.getKey().replyWithoutEvents();
+        return true;
+    }
+
+    private static boolean isSmall(int partitionCount) {
+        return partitionCount <= SMALL_PARTITION_COUNT;
     }
 
     /** Calls {@link EventListing#onWatchEnded} when {@code watch} is answered, unless it is removed first. */

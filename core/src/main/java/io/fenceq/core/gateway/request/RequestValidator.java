@@ -129,7 +129,7 @@ public final class RequestValidator {
             case ENQUEUE_TASKS -> {
                 var batch = request.getEnqueueTasks();
                 checkRange("the number of tasks", batch.getTasksCount(), 1, MAX_BATCH_TASKS);
-                checkSize("tasks", batch.getSerializedSize(), MAX_BATCH_BYTES);
+                if (Enqueues.isTooLarge(batch)) checkSize("tasks", batch.getSerializedSize(), MAX_BATCH_BYTES);
             }
             case COMPLETE_TASK -> {
                 var completion = request.getCompleteTask();

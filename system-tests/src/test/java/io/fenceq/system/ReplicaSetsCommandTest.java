@@ -2,6 +2,7 @@ package io.fenceq.system;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.io.MoreFiles;
@@ -11,6 +12,7 @@ import io.fenceq.cli.backup.BlockingWriter;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.StoreNode;
@@ -19,9 +21,10 @@ import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.testing.BlockingStore;
-import io.fenceq.store.testing.KnownIssue;
+import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -32,6 +35,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -176,13 +182,55 @@ class ReplicaSetsCommandTest {
         Files.move(getPath(first), getPath(moved));
         startNode(moved, options -> options);
 
-        KnownIssue.expectFailure(
-                "address of set 0", () -> assertEquals(moved, readStoredAddress(second, 0), "address of set 0"));
+        // Without --other-sets, the node could be a copy whose original is down.
+        assertFails(
+                "may belong to the original of a copy",
+                CommandOutcome.runCommand("store", "replicas", "--address=" + moved, "--add=node"));
+        assertEquals(first, readStoredAddress(second, 0));
 
-        CommandOutcome.runCommand("store", "replicas", "--address=" + moved, "--add=node")
+        CommandOutcome.runCommand("store", "replicas", "--address=" + moved, "--add=node", "--other-sets=" + second)
                 .assertSuccess("node");
         assertEquals(moved, readStoredAddress(second, 0));
         assertRows(second, "kept");
+    }
+
+    @Test
+    void changesTheReplicasOfAnotherSetAfterSetZeroHasMoved() throws Exception {
+        String first = startSet(options -> options);
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+        writeRows(first, "kept");
+        String moved = LoopbackPorts.reserveAddress();
+        nodesByAddress.remove(first).close();
+        Files.move(getPath(first), getPath(moved));
+        startNode(moved, options -> options);
+
+        CommandOutcome.runCommand("store", "replicas", "--address=" + second, "--add=node", "--other-sets=" + moved)
+                .assertSuccess("node");
+
+        assertEquals(moved, readStoredAddress(second, 0));
+        assertRows(moved, "kept");
+        assertRows(second, "kept");
+    }
+
+    @Test
+    void clientWaitsForANodeThatMayNotHaveAppliedTheRemovalOfAnInitialSet() throws Exception {
+        UnaryOperator<StoreNodeOptions.Builder> firstOptions = options -> options.setReplicaSet(new ReplicaSet(0, 2));
+        // A copy has no leader, like a node that starts before its peers.
+        String waiting = startCopy(startSet(firstOptions), firstOptions);
+        EventLoop eventLoop = EventLoops.createEventLoop("test");
+        try {
+            var connection = RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, List.of(waiting), "test");
+            assertThrows(TimeoutException.class, () -> connection.get(3, TimeUnit.SECONDS));
+
+            acceptCopy(waiting);
+
+            String message =
+                    assertThrows(ExecutionException.class, connection::get).getMessage();
+            assertTrue(message.contains("cover only the replica sets [0] of 2"), message);
+        } finally {
+            EventLoops.stopEventLoop(eventLoop);
+        }
     }
 
     @Test
@@ -273,6 +321,64 @@ class ReplicaSetsCommandTest {
         assertRows(firstCopy + "," + secondCopy, "copy");
     }
 
+    @Test
+    void clientThatStartsOnCopiesWhileTheOriginalIsDownNeverReachesIt() throws Exception {
+        String first = startSet(options -> options);
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+        writeRows(first, "original");
+        String firstCopy = startServingCopy(first);
+        String secondCopy = startServingCopy(second);
+        nodesByAddress.remove(first).close();
+
+        assertFails("may belong to the original of a copy", changeSets(firstCopy, "--remove=1"));
+
+        nodesByAddress.remove(second).close();
+        EventLoop eventLoop = EventLoops.createEventLoop("test");
+        try {
+            Store store = RaftStoreClient.connect(
+                            eventLoop, TransportSecurity.PLAINTEXT, List.of(firstCopy, secondCopy), "test")
+                    .get();
+            assertEquals(2, eventLoop.submit(store::getReplicaStatuses).get().size());
+        } finally {
+            EventLoops.stopEventLoop(eventLoop);
+        }
+    }
+
+    @Test
+    void clientThatLearnsTheLayoutOfACopyAfterItsStartNeverReachesTheOriginal() throws Exception {
+        String first = startSet(options -> options);
+        String firstCopy = startServingCopy(first);
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+        // A node that has not replayed its log reports no layout either.
+        EventLoop eventLoop = EventLoops.createEventLoop("test");
+        try (var original = connectWriter(first)) {
+            Store store = RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, List.of(firstCopy), "test")
+                    .get();
+            eventLoop.submit(() -> store.adoptLayout(original.getLayout())).get();
+
+            assertEquals(1, eventLoop.submit(store::getReplicaStatuses).get().size());
+        } finally {
+            EventLoops.stopEventLoop(eventLoop);
+        }
+    }
+
+    @Test
+    void setThatIsAddedToCopiesLeadsNoClientToTheOriginal() throws Exception {
+        String first = startSet(options -> options);
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+        writeRows(first, "original");
+        String copies = startServingCopy(first) + "," + startServingCopy(second);
+        String third = startSet(options -> options);
+
+        changeSets(copies, "--add=" + third).assertSuccess("Finished");
+
+        assertEquals(copies, readStoredAddress(third, 0) + "," + readStoredAddress(third, 1));
+        assertRows(third, "original");
+    }
+
     private static void assertOwnerUnchanged(String addresses) throws Exception {
         try (var writer = connectWriter(addresses)) {
             for (int shard = 0; shard < SHARD_COUNT; shard++)
@@ -295,6 +401,11 @@ class ReplicaSetsCommandTest {
     @CanIgnoreReturnValue
     private String startServingCopy(String address) throws Exception {
         String copy = startCopy(address, options -> options);
+        acceptCopy(copy);
+        return copy;
+    }
+
+    private static void acceptCopy(String copy) throws Exception {
         var admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
         admin.setRecoveryLock(copy, /* isLocked= */ true, Duration.ofMinutes(1));
         BlockingStore.retryUntil(
@@ -304,7 +415,6 @@ class ReplicaSetsCommandTest {
                 }),
                 status -> status.groups().stream().allMatch(group -> group.canServeReads()));
         admin.setRecoveryLock(copy, /* isLocked= */ false, Duration.ofMinutes(1));
-        return copy;
     }
 
     private static String readStoredAddress(String address, int setIndex) throws Exception {

@@ -5,6 +5,7 @@ import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.raft.client.ReplicaSetAdmin;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.transport.Addresses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,6 +37,13 @@ final class StoreReplicasCommand implements Callable<Integer> {
     @Option(names = "--remove", split = ",", paramLabel = "NAME", description = "Current replicas.")
     Set<String> removedNames = new HashSet<>();
 
+    @Option(
+            names = "--other-sets",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "A node of each other replica set, if all nodes of any set have new addresses.")
+    List<String> otherAddresses = List.of();
+
     @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for the change.")
     int timeoutSeconds = 600;
 
@@ -51,6 +60,7 @@ final class StoreReplicasCommand implements Callable<Integer> {
         if (!conflictingNames.isEmpty()) {
             throw new IOException("--add and --remove both name " + conflictingNames + "; nothing was changed");
         }
+        otherAddresses.forEach(Addresses::parseAddress);
         StoreAdmin admin = tls.createStoreAdmin();
         String nodeName = admin.getStatus(address, STATUS_TIMEOUT).nodeName();
         if (removedNames.contains(nodeName)) {
@@ -68,12 +78,15 @@ final class StoreReplicasCommand implements Callable<Integer> {
     }
 
     private void updateLayout() throws IOException, InterruptedException {
-        try (var sets = new ReplicaSetAdmin(tls.loadSecurity(), List.of(address))) {
+        List<String> seedAddresses =
+                Stream.concat(Stream.of(address), otherAddresses.stream()).toList();
+        try (var sets = new ReplicaSetAdmin(tls.loadSecurity(), seedAddresses)) {
             sets.updateAddresses();
         } catch (IOException e) {
             throw new IOException(
                     "the replicas have changed, but the store's layout still has the old ones: " + e.getMessage()
-                            + "; run this command again once all replica sets answer",
+                            + "; run this command again once all replica sets answer. If a set has new addresses,"
+                            + " give a node of each other set as --other-sets",
                     e);
         }
     }

@@ -6,7 +6,6 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceq.store.ReplicaSetEntry;
@@ -14,6 +13,7 @@ import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.HostResolver;
@@ -24,7 +24,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,16 +73,57 @@ record ClusterDiscovery(
      * response or timeout, because the fastest seed may be the one of another cluster.
      */
     CompletableFuture<SeedLayout> findLayout() {
+        return askSeeds()
+                .thenCompose(responses -> selectLayout(responses)
+                        .exceptionallyCompose(
+                                failure -> Throwables.getRootCause(failure) instanceof InvalidSeedsException refusal
+                                        ? confirmRefusal(responses, refusal)
+                                        : CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<List<SeedResponse>> askSeeds() {
         List<CompletableFuture<SeedResponse>> responses =
                 seedAddresses.stream().map(this::askSeed).toList();
         return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(unused -> {
-                    List<SeedResponse> results =
-                            responses.stream().map(CompletableFuture::join).toList();
-                    return mergeResponses(results)
-                            .thenCompose(found -> requireMajorityOfSeeds(results, found.layout())
-                                    .thenApply(ignored -> found));
-                });
+                .thenApply(unused ->
+                        responses.stream().map(CompletableFuture::join).toList());
+    }
+
+    private CompletableFuture<SeedLayout> selectLayout(List<SeedResponse> responses) {
+        return mergeResponses(responses)
+                .thenCompose(found ->
+                        requireMajorityOfSeeds(responses, found.layout()).thenApply(unused -> found));
+    }
+
+    /**
+     * A restarted or emptied node reports no stored layout until it has applied its log. So {@code refusal} is final only if it repeats
+     * after each such seed has caught up.
+     */
+    private CompletableFuture<SeedLayout> confirmRefusal(List<SeedResponse> responses, InvalidSeedsException refusal) {
+        Set<String> laggingSeeds = new ConcurrentSkipListSet<>();
+        return CompletableFuture.allOf(responses.stream()
+                        .filter(response -> response.description() != null
+                                && response.description().storedLayout().isEmpty())
+                        .map(response -> hasAppliedLog(response.address()).thenAccept(hasApplied -> {
+                            if (!hasApplied) laggingSeeds.add(response.address());
+                        }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(unused -> laggingSeeds.isEmpty()
+                        ? askSeeds().thenCompose(this::selectLayout)
+                        : CompletableFuture.failedFuture(new IOException(refusal.getMessage() + ", unless the nodes "
+                                + laggingSeeds + " report another layout once they have caught up")));
+    }
+
+    private CompletableFuture<Boolean> hasAppliedLog(String address) {
+        return AdminConnection.sendSingleRequest(
+                        eventLoop,
+                        security,
+                        Endpoint.ofAnyNode(address),
+                        clientName,
+                        AdminConnection.Request.withoutBody(Messages.GET_STATUS, NodeStatus::decode))
+                .thenApply(status -> status.groups().get(0))
+                .thenApply(group -> group.isLeader() || group.catchUp().isCaughtUp())
+                .exceptionally(failure -> false);
     }
 
     /**
@@ -175,67 +215,52 @@ record ClusterDiscovery(
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingLong(StoreLayout::version))
                 .map(layout -> addCurrentNodes(layout, responses))
-                .orElseGet(() -> combineInitialSets(responses).thenApply(layout -> new SeedLayout(layout, Set.of())));
+                .orElseGet(() -> combineInitialSets(responses)
+                        .thenApply(layout ->
+                                new SeedLayout(layout, listSeedNodes(responses), /* usesStoredAddresses= */ false)));
+    }
+
+    private static SetMultimap<Long, ReplicaSetEntry.Node> listSeedNodes(List<SeedResponse> responses) {
+        SetMultimap<Long, ReplicaSetEntry.Node> nodesBySetId = LinkedHashMultimap.create();
+        for (SeedResponse response : responses) {
+            ClusterDescription description = response.description();
+            if (description != null) nodesBySetId.putAll(description.layout().clusterId(), description.listNodes());
+        }
+        return nodesBySetId;
     }
 
     /** A set's nodes may have been replaced since the layout was stored. A seed may also be of a set that has been removed. */
-    private CompletableFuture<SeedLayout> addCurrentNodes(StoreLayout stored, List<SeedResponse> responses) {
-        SetMultimap<Long, ReplicaSetEntry.Node> seedNodesBySetId = LinkedHashMultimap.create();
+    private static CompletableFuture<SeedLayout> addCurrentNodes(StoreLayout stored, List<SeedResponse> responses) {
         for (SeedResponse response : responses) {
             ClusterDescription description = response.description();
-            if (description == null) continue;
+            if (description == null || stored.findSetById(description.layout().clusterId()) != null) continue;
             StoreLayout copy = description.findStoredLayout();
-            if (stored.findSetById(description.layout().clusterId()) != null) {
-                seedNodesBySetId.putAll(description.layout().clusterId(), description.listNodes());
-            } else if (copy == null || copy.clusterId() != stored.clusterId()) {
+            if (copy == null || copy.clusterId() != stored.clusterId()) {
                 return CompletableFuture.failedFuture(
                         new InvalidSeedsException("the store nodes belong to different clusters: " + response.address()
                                 + " is in no replica set of the store with clusterId " + stored.clusterId()));
             }
         }
-        return detectCopy(stored, seedNodesBySetId).thenCompose(isCopy -> {
-            StoreLayout layout = stored;
-            Set<ReplicaSetEntry.Node> originalNodes = new HashSet<>();
-            for (ReplicaSetEntry set : stored.sets()) {
-                Set<ReplicaSetEntry.Node> storedNodes = new LinkedHashSet<>(set.nodes());
-                Set<ReplicaSetEntry.Node> seedNodes = seedNodesBySetId.get(set.id());
-                if (isCopy && seedNodes.isEmpty()) return CompletableFuture.failedFuture(createCopyError(set));
-                if (isCopy) originalNodes.addAll(Sets.difference(storedNodes, seedNodes));
-                layout = layout.withSet(
-                        set.withNodes(List.copyOf(isCopy ? seedNodes : Sets.union(storedNodes, seedNodes))));
-            }
-            return CompletableFuture.completedFuture(new SeedLayout(layout, originalNodes));
-        });
-    }
-
-    /**
-     * A set that has none of its stored addresses has moved or is a copy. It is a copy if its original still answers at one of them.
-     * A recovery always assumes a copy, because it stores the addresses that it uses.
-     */
-    private CompletableFuture<Boolean> detectCopy(
-            StoreLayout stored, SetMultimap<Long, ReplicaSetEntry.Node> seedNodesBySetId) {
-        CompletableFuture<Boolean> isCopy = CompletableFuture.completedFuture(false);
+        SetMultimap<Long, ReplicaSetEntry.Node> seedNodesBySetId = listSeedNodes(responses);
+        boolean hasNewAddresses = stored.sets().stream()
+                .anyMatch(set -> seedNodesBySetId.containsKey(set.id())
+                        && Collections.disjoint(seedNodesBySetId.get(set.id()), set.nodes()));
+        StoreLayout layout = stored;
         for (ReplicaSetEntry set : stored.sets()) {
-            Set<ReplicaSetEntry.Node> seedNodes = seedNodesBySetId.get(set.id());
-            if (seedNodes.isEmpty() || !Collections.disjoint(seedNodes, set.nodes())) continue;
-            if (clientName.equals(Messages.RECOVERY_CLIENT_NAME)) return CompletableFuture.completedFuture(true);
-            for (ReplicaSetEntry.Node node : set.nodes()) {
-                isCopy = isCopy.thenCombine(askSeed(node.address()), (isKnownCopy, response) -> {
-                    ClusterDescription other = response.description();
-                    return isKnownCopy
-                            || (other != null
-                                    && other.layout().clusterId() == set.id()
-                                    && Collections.disjoint(seedNodes, other.listNodes()));
-                });
-            }
+            Set<ReplicaSetEntry.Node> nodes = new LinkedHashSet<>(hasNewAddresses ? List.of() : set.nodes());
+            nodes.addAll(seedNodesBySetId.get(set.id()));
+            // A retry can succeed, because the seeds of the set may still be starting.
+            if (nodes.isEmpty()) return CompletableFuture.failedFuture(new IOException(describeNewAddresses(set)));
+            layout = layout.withSet(set.withNodes(List.copyOf(nodes)));
         }
-        return isCopy;
+        return CompletableFuture.completedFuture(new SeedLayout(layout, seedNodesBySetId, !hasNewAddresses));
     }
 
-    /** A retry can succeed, because the seeds of {@code set} may still be starting. */
-    private static IOException createCopyError(ReplicaSetEntry set) {
-        return new IOException("the store nodes have new addresses, so those that they have stored for replica set "
-                + set.index() + " may belong to the original of a copy; give a running node of each set");
+    /** {@code unreachableSet} has no seed. */
+    static String describeNewAddresses(ReplicaSetEntry unreachableSet) {
+        return "the store nodes have new addresses, so those that they have stored for replica set "
+                + unreachableSet.index() + " may belong to the original of a copy; give a running node of each set."
+                + " `fenceq store replicas --add` with --other-sets stores the new addresses";
     }
 
     private static CompletableFuture<StoreLayout> combineInitialSets(List<SeedResponse> responses) {

@@ -116,6 +116,11 @@ public final class RaftShardStream implements ShardStream {
         LayoutRow.writeCopies(slotStore, layout);
     }
 
+    /** See {@link SeedLayout}. */
+    boolean usesStoredAddresses() {
+        return store.usesStoredAddresses();
+    }
+
     /** Returns the nodes of {@code set} as its leader knows them. */
     private List<ReplicaSetEntry.Node> readNodes(ReplicaSetEntry set) throws IOException, InterruptedException {
         return getGroup(LayoutRow.getLocation(getLayout(), set.index()).group())

@@ -42,6 +42,8 @@ public final class ReplicaSetAdmin implements AutoCloseable {
     /** {@code addedAddresses} has a node of each set to add. See {@link Rebalancer#changeSets}. */
     public StoreLayout changeSets(List<String> addedAddresses, Set<Integer> removedIndexes, Rebalancer.Host host)
             throws IOException, InterruptedException {
+        // An added set would otherwise inherit the addresses of the original of a copy.
+        if (readLayout().version() > 0 && !stream.usesStoredAddresses()) updateAddresses();
         StoreLayout layout = readLayout();
         Map<Long, NewReplicaSet> setsById = new LinkedHashMap<>();
         for (String address : addedAddresses) {

@@ -12,6 +12,7 @@ import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.rpc.GroupLeader;
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
@@ -25,18 +26,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Presents the groups of the replica sets of a layout as one store, numbered set by set. See journal/scale.md. */
 @SuppressWarnings("FutureReturnValueIgnored") // The clean-up cannot fail.
 final class ShardedStore implements Store {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardedStore.class);
+
     private final EventLoop eventLoop;
     private final TransportSecurity security;
     private final List<String> seedAddresses;
     private final String clientName;
-    private final Set<ReplicaSetEntry.Node> originalNodes;
+    private final SeedLayout found;
     private final int groupsPerSet;
     private final @Nullable RaftStoreClient[] clientsBySetIndex = new RaftStoreClient[ReplicaSetEntry.MAX_COUNT];
     private volatile StoreLayout layout;
+    private volatile boolean usesStoredAddresses;
     private boolean isClosed;
 
     ShardedStore(
@@ -50,7 +56,8 @@ final class ShardedStore implements Store {
         this.seedAddresses = seedAddresses;
         this.clientName = clientName;
         layout = found.layout();
-        originalNodes = found.originalNodes();
+        this.found = found;
+        usesStoredAddresses = found.usesStoredAddresses();
         groupsPerSet = layout.groupsPerSet();
         adoptLayout(layout);
     }
@@ -154,20 +161,44 @@ final class ShardedStore implements Store {
                 client.close();
             });
         }
+        boolean hadStoredAddresses = usesStoredAddresses;
+        usesStoredAddresses = hadStoredAddresses
+                || (!newLayout.equals(found.layout())
+                        && newLayout.sets().stream().noneMatch(this::hasNewAddresses));
         for (ReplicaSetEntry set : newLayout.sets()) {
             RaftStoreClient client = clientsBySetIndex[set.index()];
-            ReplicaSetEntry usableSet = set.withNodes(set.nodes().stream()
-                    .filter(node -> !originalNodes.contains(node))
-                    .toList());
+            ReplicaSetEntry usableSet = usesStoredAddresses
+                    ? set
+                    : set.withNodes(List.copyOf(found.seedNodesBySetId().get(set.id())));
             if (client != null) {
-                if (!set.equals(layout.findSet(set.index()))) client.addReplicas(listEndpoints(usableSet));
+                if (usesStoredAddresses && !(hadStoredAddresses && set.equals(layout.findSet(set.index()))))
+                    client.addReplicas(listEndpoints(set));
                 continue;
             }
+            if (usableSet.nodes().isEmpty())
+                LOG.warn("Waiting for the store: {}", ClusterDiscovery.describeNewAddresses(set));
             var shape = new StoreLayout(set.id(), groupsPerSet, List.of());
             clientsBySetIndex[set.index()] = new RaftStoreClient(
                     eventLoop, security, shape, listEndpoints(usableSet), seedAddresses, clientName);
         }
         layout = newLayout;
+    }
+
+    /** See {@link SeedLayout}. Once a stored layout has had a current address of each seed's set, the result stays true. */
+    boolean usesStoredAddresses() {
+        return usesStoredAddresses;
+    }
+
+    private boolean hasNewAddresses(ReplicaSetEntry set) {
+        Set<ReplicaSetEntry.Node> seedNodes = found.seedNodesBySetId().get(set.id());
+        RaftStoreClient client = clientsBySetIndex[set.index()];
+        return !seedNodes.isEmpty()
+                && Collections.disjoint(seedNodes, set.nodes())
+                // The replicas may all have been replaced since this client's start.
+                && (client == null
+                        || client.listReplicas().stream()
+                                .map(GroupLeader::endpoint)
+                                .noneMatch(listEndpoints(set)::contains));
     }
 
     /** Returns null if the layout has no set with {@code id}. */

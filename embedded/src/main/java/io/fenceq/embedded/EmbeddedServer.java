@@ -1,6 +1,7 @@
 package io.fenceq.embedded;
 
 import io.fenceq.broker.Broker;
+import io.fenceq.broker.ReplayStart;
 import io.fenceq.broker.config.BrokerConfig;
 import io.fenceq.broker.config.BrokerSecurity;
 import io.fenceq.store.raft.StoreNode;
@@ -97,6 +98,7 @@ public final class EmbeddedServer implements AutoCloseable {
             throws IOException, InterruptedException {
         StoreNodeOptions options = StoreNodeOptions.newBuilder(dataDirectory, NODE_NAME, Map.of(NODE_NAME, address))
                 .setSingleReplica(true)
+                .setQueuePauser(ReplayStart::pauseQueues)
                 .setShardCount(SHARD_COUNT)
                 .setMemoryBudgetBytes(STORE_MEMORY_BYTES)
                 .build();

@@ -8,8 +8,10 @@ import io.fenceq.client.FenceqClient;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.client.WorkerOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -46,6 +48,26 @@ class EmbeddedServerTest {
         try (var server = startServer("127.0.0.1:0");
                 var client = FenceqClient.connect(server.getAddress())) {
             assertTrue(client.enqueueTask("payments", TASK).getDuplicate());
+            assertEquals("12.50 EUR", receivePayload(client));
+        }
+    }
+
+    @Test
+    void pausesTheQueuesOfACopy(@TempDir Path copy) throws Exception {
+        try (var server = startServer("127.0.0.1:0");
+                var client = FenceqClient.connect(server.getAddress())) {
+            client.createQueue("payments", "accounts");
+            client.enqueueTask("payments", TASK);
+        }
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.skip(1).toList()) Files.copy(path, copy.resolve(directory.relativize(path)));
+        }
+        try (var server = EmbeddedServer.start(copy, "127.0.0.1:0", Throwable::printStackTrace);
+                var client = FenceqClient.connect(server.getAddress())) {
+            assertTrue(client.getQueue("payments").getSettings().getPaused());
+
+            client.getAdmin().setQueuePaused("payments", false);
+
             assertEquals("12.50 EUR", receivePayload(client));
         }
     }

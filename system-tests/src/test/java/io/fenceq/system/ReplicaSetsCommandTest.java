@@ -9,6 +9,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.cli.backup.BlockingWriter;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
@@ -168,6 +170,58 @@ class ReplicaSetsCommandTest {
         recoverSet(second, "--other-sets=" + first).assertSuccess("has recovered");
         recoverSet(first, "--other-sets=" + second).assertSuccess("has recovered");
         assertRows(first, "kept");
+    }
+
+    @Test
+    void recoveryOfAnInitialSetEndsOnlyOnceItCanPauseTheOthers() throws Exception {
+        UnaryOperator<StoreNodeOptions.Builder> firstOptions = options -> options.setReplicaSet(new ReplicaSet(0, 2));
+        String first = startSet(firstOptions);
+        String second = startSet(options -> options.setReplicaSet(new ReplicaSet(1, 2)));
+        writeRows(first + "," + second, "kept");
+        Path disk = directory.resolve("disk");
+        nodesByAddress.remove(first).close();
+        Files.move(getPath(first), disk);
+        CommandOutcome.runProcess(
+                new ProcessBuilder("cp", "-a", disk.toString(), getPath(first).toString()));
+        startNode(first, firstOptions);
+
+        assertFails("the replica set of " + first + " is waiting for `store recover` too", recoverSet(second));
+
+        nodesByAddress.remove(first).close();
+        MoreFiles.deleteRecursively(getPath(first), RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.move(disk, getPath(first));
+        startNode(first, firstOptions);
+        recoverSet(second).assertSuccess("has recovered");
+        try (var writer = connectWriter(first + "," + second)) {
+            byte[] catalog = writer.getSlotStore()
+                    .readValue(
+                            writer.getLayout().getLocation(0), writer.readLease(0), RowKeys.forTable(RowKeys.CATALOG));
+            assertTrue(CatalogRecord.parseFrom(catalog).getIsRestored());
+        }
+    }
+
+    @Test
+    void singleReplicaCopyOfAnInitialSetAwaitsTheCommand() throws Exception {
+        UnaryOperator<StoreNodeOptions.Builder> secondOptions =
+                options -> options.setReplicaSet(new ReplicaSet(1, 2)).setSingleReplica(true);
+        String first = startSet(options -> options.setReplicaSet(new ReplicaSet(0, 2)));
+        String second = startSet(secondOptions);
+        writeRows(first + "," + second, "kept");
+        String copy = startCopy(second, secondOptions);
+
+        EventLoop eventLoop = EventLoops.createEventLoop("test");
+        try {
+            var connection =
+                    RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, List.of(first, copy), "test");
+            assertThrows(TimeoutException.class, () -> connection.get(3, TimeUnit.SECONDS));
+        } finally {
+            EventLoops.stopEventLoop(eventLoop);
+        }
+
+        CommandOutcome.runCommand(
+                        "store", "recover", "--address=" + copy, "--other-sets=" + first, "--accept-data-loss")
+                .assertSuccess("The store has recovered");
+        assertRows(first + "," + copy, "kept");
     }
 
     @Test

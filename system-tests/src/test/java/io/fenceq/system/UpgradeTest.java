@@ -135,12 +135,19 @@ class UpgradeTest {
         }
     }
 
-    /** A copy may be outdated, so its receipts are invalid. */
+    /** A copy may be outdated, so its receipts are invalid, and it starts with a replay. */
     @Test
     void opensCopiedDataDirectoryAndRejectsItsReceipts() throws Exception {
         FormatFixture.extractArchive(FIXTURE_DIRECTORY.resolve("0.3.0.zip"), directory);
         try (var cluster = LocalCluster.start(FormatFixture.createClusterOptions(directory));
                 var client = FenceqClient.connect(cluster.getHttpAddresses().get(0))) {
+            for (String prefix : FormatFixture.QUEUE_PREFIXES)
+                assertTrue(client.getQueue(prefix + "main").getSettings().getPaused());
+            CommandOutcome.runCommand(
+                            "backup",
+                            "resume",
+                            "--address=" + cluster.getHttpAddresses().get(0))
+                    .assertSuccess("The replay has ended");
             for (String prefix : FormatFixture.QUEUE_PREFIXES) {
                 var queues = new SampleQueues(client, prefix);
                 queues.checkUnchanged();

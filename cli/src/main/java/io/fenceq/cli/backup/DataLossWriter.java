@@ -1,26 +1,19 @@
 package io.fenceq.cli.backup;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.fenceq.core.common.Context;
-import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.shard.takeover.RestoredRows;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.broker.ReplayStart;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
-import io.fenceq.store.Mutations;
-import io.fenceq.store.ReadOperation;
-import io.fenceq.store.ReadResult;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.Store;
-import io.fenceq.store.StoreExporter;
-import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.move.ShardHistory;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,15 +28,19 @@ import java.util.stream.IntStream;
  * interruption, each can run again.
  */
 public final class DataLossWriter {
-    private static final int MAX_PAGE_ROWS = 1024;
+    /** Keeps a stalled command from continuing after another has finished the recovery, when brokers may serve again. */
+    public interface LockCheck {
+        /** Throws unless the store still refuses brokers. */
+        void checkLocked() throws IOException, InterruptedException;
+    }
 
     private DataLossWriter() {}
 
     /** Gives a store the state of a restore from its own rows. */
-    public static void restoreInPlace(Function<EventLoop, CompletableFuture<Store>> connector)
+    public static void restoreInPlace(Function<EventLoop, CompletableFuture<Store>> connector, LockCheck lock)
             throws IOException, InterruptedException {
         try (var writer = new BlockingWriter(connector)) {
-            restoreInPlace(writer, shard -> true, shard -> true, createRandomId());
+            restoreInPlace(writer, shard -> true, shard -> true, createRandomId(), lock);
         }
     }
 
@@ -52,15 +49,25 @@ public final class DataLossWriter {
      * with {@code historyId} keeps that marker.
      */
     public static void restoreInPlace(
-            BlockingWriter writer, IntPredicate isShardAffected, IntPredicate isShardReachable, long historyId)
+            BlockingWriter writer,
+            IntPredicate isShardAffected,
+            IntPredicate isShardReachable,
+            long historyId,
+            LockCheck lock)
             throws IOException, InterruptedException {
         int[] shards = listShards(writer, isShardReachable);
         // A wrong clock must fail before the first change.
         for (LeaseRecord lease : readLeases(writer, isShardAffected).values()) {
             if (lease.owner() != historyId) deriveEpochAbove(lease.epoch() + 1);
         }
+        // Each write is conditional on an epoch that was read before a check of the lock.
+        Map<ShardLocation, LeaseRecord> checkedLeases = readLeases(writer, isShardReachable);
+        lock.checkLocked();
         for (int shard : shards) {
             LeaseRecord lease = writer.readLease(shard);
+            if (lease.epoch()
+                    != requireNonNull(checkedLeases.get(writer.getLayout().getLocation(shard)))
+                            .epoch()) lock.checkLocked();
             if (lease.owner() != historyId && isShardAffected.test(shard)) {
                 lease = markShard(writer, shard, lease, historyId);
             } else if (lease.owner() != historyId) {
@@ -70,7 +77,7 @@ public final class DataLossWriter {
                                 Seals.createFreeze(shard, createRandomId(), lease.epoch()), WriteResult.Acquired.class)
                         .lease();
             }
-            pauseQueues(writer, shard, lease, lease.lastSequence());
+            ReplayStart.pauseQueues(writer.getSlotStore(), shard, lease, lease.lastSequence());
         }
     }
 
@@ -90,24 +97,11 @@ public final class DataLossWriter {
             throws IOException, InterruptedException {
         for (var entry : readHistories(writer, isShardAffected).entrySet()) {
             ShardHistory history = entry.getValue();
-            // A node with --single-replica marks its shards, but pauses no queue.
-            if (!history.isMarked() || history.hasUnknownOrigin() || !areQueuesPaused(writer, entry.getKey()))
+            int shard = entry.getKey();
+            if (!history.isMarked()
+                    || history.hasUnknownOrigin()
+                    || !ReplayStart.areQueuesPaused(writer.getSlotStore(), shard, writer.readLease(shard)))
                 return false;
-        }
-        return true;
-    }
-
-    private static boolean areQueuesPaused(BlockingWriter writer, int shard) throws IOException, InterruptedException {
-        LeaseRecord lease = writer.readLease(shard);
-        for (int table : RestoredRows.PAUSED_TABLES) {
-            for (byte[] fromKey = RowKeys.forTable(table); fromKey != null; ) {
-                ReadResult.Rows page = scanPage(writer, shard, lease, lease.lastSequence(), table, fromKey);
-                for (ReadResult.Row row : page.rows()) {
-                    if (!Arrays.equals(row.value(), RestoredRows.convertValueInPlace(row.key(), row.value())))
-                        return false;
-                }
-                fromKey = RowKeys.getNextPageKey(page);
-            }
         }
         return true;
     }
@@ -155,50 +149,5 @@ public final class DataLossWriter {
         ShardLocation location = writer.getLayout().getLocation(shard);
         return readHistory(writer, shard, lease)
                 .writeMarker(writer.getSlotStore(), location, lease, historyId, deriveEpochAbove(lease.epoch() + 1));
-    }
-
-    /** The caller holds {@code lease}, and has committed {@code lastSequence}. Returns the sequence of the last commit. */
-    @CanIgnoreReturnValue
-    static long pauseQueues(BlockingWriter writer, int shard, LeaseRecord lease, long lastSequence)
-            throws IOException, InterruptedException {
-        long sequence = lastSequence;
-        var rows = new Mutations.Builder();
-        for (int table : RestoredRows.PAUSED_TABLES) {
-            for (byte[] fromKey = RowKeys.forTable(table); fromKey != null; ) {
-                ReadResult.Rows page = scanPage(writer, shard, lease, sequence, table, fromKey);
-                // A cluster that never had a queue lacks the row that starts the replay.
-                if (shard == Context.CATALOG_SHARD
-                        && table == RowKeys.CATALOG
-                        && page.rows().isEmpty()) putPausedRow(rows, fromKey, new byte[0]);
-                for (ReadResult.Row row : page.rows()) putPausedRow(rows, row.key(), row.value());
-                if (rows.getByteCount() > 0) {
-                    writer.writeOperation(
-                            new WriteOperation.Commit(shard, lease.owner(), lease.epoch(), ++sequence, 0, rows.build()),
-                            WriteResult.Committed.class);
-                }
-                fromKey = RowKeys.getNextPageKey(page);
-            }
-        }
-        return sequence;
-    }
-
-    private static ReadResult.Rows scanPage(
-            BlockingWriter writer, int shard, LeaseRecord lease, long sequence, int table, byte[] fromKey)
-            throws IOException, InterruptedException {
-        var scan = new ReadOperation.Scan(
-                shard,
-                lease.tenureEpoch(),
-                sequence,
-                fromKey,
-                RowKeys.forTable(table + 1),
-                MAX_PAGE_ROWS,
-                StoreExporter.CHUNK_BYTES);
-        if (!(writer.readOperations(List.of(scan)).get(0) instanceof ReadResult.Rows page))
-            throw new IOException("another process has acquired shard " + shard);
-        return page;
-    }
-
-    private static void putPausedRow(Mutations.Builder rows, byte[] key, byte[] value) {
-        rows.put(key, RestoredRows.convertValueInPlace(key, value), Mutations.NEVER_EXPIRES);
     }
 }

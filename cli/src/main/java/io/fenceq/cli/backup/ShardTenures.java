@@ -1,5 +1,6 @@
 package io.fenceq.cli.backup;
 
+import io.fenceq.broker.ReplayStart;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.shard.takeover.RestoredRows;
@@ -157,7 +158,8 @@ final class ShardTenures {
 
     /** Gives the queues of {@code shard} the state that a restore gives them. */
     void pauseQueues(int shard) throws IOException, InterruptedException {
-        lastSequences[shard] = DataLossWriter.pauseQueues(writer, shard, leases.get(shard), lastSequences[shard]);
+        lastSequences[shard] =
+                ReplayStart.pauseQueues(writer.getSlotStore(), shard, leases.get(shard), lastSequences[shard]);
     }
 
     /** Applies one commit per shard, which finishes its format row. That of shard 0 goes last, because a starting broker reads only that one. */

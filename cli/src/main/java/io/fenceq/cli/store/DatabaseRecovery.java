@@ -40,7 +40,10 @@ final class DatabaseRecovery {
 
             recovery.beginRecovery();
             System.out.println("The database is recovering. If this command is interrupted, run it again.");
-            DataLossWriter.restoreInPlace(recovery::connectStore);
+            DataLossWriter.restoreInPlace(recovery::connectStore, () -> {
+                if (recovery.readStatus().lossReason() == null)
+                    throw new IOException(StoreRecoverCommand.FINISHED_BY_OTHER_COMMAND);
+            });
             recovery.finishRecovery();
             System.out.println("The database has recovered. " + nextSteps);
         }

@@ -5,6 +5,7 @@ import static java.time.ZoneOffset.UTC;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fenceq.cli.backup.BlockingWriter;
 import io.fenceq.cli.backup.DataLossWriter;
+import io.fenceq.cli.backup.DataLossWriter.LockCheck;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReplicaSetEntry;
@@ -92,26 +93,30 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
      * @param peerAddresses the result of {@link #findOtherAddresses}
      * @param waitingAddress one of those, if its set is waiting for its own recovery
      */
-    void restoreInPlace(List<String> peerAddresses, @Nullable String waitingAddress, Set<ShardLocation> discardedSlots)
+    void restoreInPlace(
+            List<String> peerAddresses,
+            @Nullable String waitingAddress,
+            Set<ShardLocation> discardedSlots,
+            LockCheck lock)
             throws IOException, InterruptedException {
-        boolean needsRepair = hasMoves() || !discardedSlots.isEmpty();
-        if (needsRepair && waitingAddress != null) {
+        // That set may get its disks back instead, and then nothing would pause its queues.
+        if (waitingAddress != null) {
             throw new IOException("the replica set of " + waitingAddress
                     + " is waiting for `store recover` too; recover it, and then run this command again");
         }
+        boolean needsRepair = hasMoves() || !discardedSlots.isEmpty();
         long historyId = DataLossWriter.createRandomId();
-        if (!needsRepair && (peerAddresses.isEmpty() || waitingAddress != null)) {
-            // The last set's recovery pauses the queues of all sets.
+        if (!needsRepair && peerAddresses.isEmpty()) {
             try (var writer = new BlockingWriter(this::connectToSet)) {
-                DataLossWriter.restoreInPlace(writer, this::isInitialShard, this::isInitialShard, historyId);
+                DataLossWriter.restoreInPlace(writer, this::isInitialShard, this::isInitialShard, historyId, lock);
             }
             return;
         }
         var allSets = new RecoveredShards(set, peerAddresses, security);
         try (var stream = RaftShardStream.connect(security, allSets.listAddresses(), Messages.RECOVERY_CLIENT_NAME)) {
             if (needsRepair || stream.getLayout().version() > 0)
-                allSets.repairAndRestore(stream, historyId, discardedSlots);
-            else allSets.restoreInAllSets(historyId);
+                allSets.repairAndRestore(stream, historyId, discardedSlots, lock);
+            else allSets.restoreInAllSets(historyId, lock);
         } catch (PermanentException e) {
             throw e;
         } catch (IOException e) {
@@ -154,7 +159,8 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
             System.out.println("These shards had no complete copy left, and are now empty: " + emptyShards);
     }
 
-    private void repairAndRestore(RaftShardStream stream, long historyId, Set<ShardLocation> discardedSlots)
+    private void repairAndRestore(
+            RaftShardStream stream, long historyId, Set<ShardLocation> discardedSlots, LockCheck lock)
             throws IOException, InterruptedException {
         SlotStore store = stream.getSlotStore();
         RecoveryLease lease = RecoveryLease.acquireLease(
@@ -163,6 +169,12 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
         if (entry == null) {
             lease.releaseLease();
             throw createRemovalError();
+        }
+        try {
+            lock.checkLocked();
+        } catch (IOException e) {
+            lease.releaseLease();
+            throw e;
         }
         ExecutorService renewals = startRenewals(lease);
         try {
@@ -176,7 +188,7 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
             }
             lease.renewLease();
             stream.updateAddresses();
-            restoreInAllSets(historyId);
+            restoreInAllSets(historyId, lock);
             lease.renewLease();
         } catch (LayoutRepair.UndecidedShardsException e) {
             throw new PermanentException(
@@ -202,9 +214,9 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
         return executor;
     }
 
-    private void restoreInAllSets(long historyId) throws IOException, InterruptedException {
+    private void restoreInAllSets(long historyId, LockCheck lock) throws IOException, InterruptedException {
         try (var writer = new BlockingWriter(this::connectToAllSets)) {
-            DataLossWriter.restoreInPlace(writer, selectShards(writer.getLayout()), shard -> true, historyId);
+            DataLossWriter.restoreInPlace(writer, selectShards(writer.getLayout()), shard -> true, historyId, lock);
             printEmptiedShards(writer);
         }
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import io.fenceq.broker.ReplayStart;
 import io.fenceq.cli.node.NodeOptions;
 import io.fenceq.cli.node.NodeSettings;
 import io.fenceq.cli.node.PageServer;
@@ -191,6 +192,7 @@ public final class StoreCommand implements Callable<Integer> {
                 .setLeaderZones(leaderZones)
                 .setKeptWhenSlow(node.isKeptWhenSlow)
                 .setSingleReplica(isSingleReplica)
+                .setQueuePauser(ReplayStart::pauseQueues)
                 .setOwnsHeap(true)
                 .setShardCount(shardCount)
                 .setGroupCount(groupCount)

@@ -32,6 +32,9 @@ import picocli.CommandLine.Option;
         description =
                 "Continue from what remains after a majority of the replicas have lost their data, or were moved or restored from copies, or after PostgreSQL may have lost writes.")
 final class StoreRecoverCommand implements Callable<Integer> {
+    static final String FINISHED_BY_OTHER_COMMAND =
+            "the store no longer refuses brokers, so another `store recover` has finished the recovery; this one has stopped";
+
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration OTHER_SET_TIMEOUT = Duration.ofSeconds(2);
     private static final long POLL_INTERVAL_MILLIS = 100;
@@ -96,10 +99,8 @@ final class StoreRecoverCommand implements Callable<Integer> {
             return 0;
         }
         Set<ShardLocation> discardedLocations = SlotNames.parseNames(discardedSlots);
-        StoreAdmin admin = tls.createStoreAdmin();
-
-        ClusterDescription cluster = describeReplicaSet(admin);
-        admin = admin.withExpectedNodes(cluster.replicas());
+        ClusterDescription cluster = describeReplicaSet(tls.createStoreAdmin());
+        StoreAdmin admin = tls.createStoreAdmin().withExpectedNodes(cluster.replicas());
         Map<String, NodeStatus> statusByAddress = waitForSurveys(admin, addresses, TIMEOUT);
         checkEveryReplicaIsListed(statusByAddress.values());
         var shards = new RecoveredShards(cluster, otherAddresses, tls.loadSecurity());
@@ -122,7 +123,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
             }
             throw new IOException(
                     "no replica is waiting for this command. Either no majority is lost, or not every replica is running."
-                            + " For an outdated copy of a --single-replica node, add --outdated-copies");
+                            + " For outdated block-level snapshots, add --outdated-copies");
         }
         System.out.println(CONSEQUENCES);
         if (!isLossAccepted) throw new IOException("nothing was changed; add --accept-data-loss to recover");
@@ -132,10 +133,18 @@ final class StoreRecoverCommand implements Callable<Integer> {
         for (String address : addresses) admin.acceptDataLoss(address, TIMEOUT);
         System.out.println("The replicas are recovering. If this command is interrupted, run it again.");
         List<String> peerAddresses = shards.findOtherAddresses();
-        shards.restoreInPlace(peerAddresses, findWaitingSet(peerAddresses), discardedLocations);
+        shards.restoreInPlace(
+                peerAddresses, findWaitingSet(peerAddresses), discardedLocations, () -> checkLocked(admin));
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ false, TIMEOUT);
         System.out.println("The store has recovered. " + NEXT_STEPS);
         return 0;
+    }
+
+    private void checkLocked(StoreAdmin admin) throws IOException, InterruptedException {
+        for (String address : addresses) {
+            if (admin.isRecoveryLocked(address, TIMEOUT)) return;
+        }
+        throw new IOException(FINISHED_BY_OTHER_COMMAND);
     }
 
     /** Returns a node of a set that cannot answer before its own recovery, or null. A node that is down is left to the later steps. */

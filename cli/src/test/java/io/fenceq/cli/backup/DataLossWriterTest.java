@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.format.RowKeys;
@@ -18,9 +19,11 @@ import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.memory.InMemoryCluster;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class DataLossWriterTest {
@@ -34,7 +37,7 @@ class DataLossWriterTest {
 
     @Test
     void givesAllShardsOneNewHistoryId() throws Exception {
-        DataLossWriter.restoreInPlace(this::connectStore);
+        DataLossWriter.restoreInPlace(this::connectStore, () -> {});
         long firstId = readHistoryId(0);
         assertEquals(firstId, readHistoryId(1));
 
@@ -60,9 +63,9 @@ class DataLossWriterTest {
         }
         assertFalse(isMarkedAndUnused());
 
-        DataLossWriter.restoreInPlace(this::connectStore);
+        DataLossWriter.restoreInPlace(this::connectStore, () -> {});
         Thread.sleep(REPEAT_DELAY_MILLIS);
-        DataLossWriter.restoreInPlace(this::connectStore);
+        DataLossWriter.restoreInPlace(this::connectStore, () -> {});
 
         assertTrue(isMarkedAndUnused());
         assertTrue(CatalogRecord.parseFrom(readRow(0, RowKeys.forTable(RowKeys.CATALOG)))
@@ -110,10 +113,35 @@ class DataLossWriterTest {
         }
     }
 
+    /** The first command stalls after its first check of the lock, until a second one has finished and a broker serves again. */
+    @Test
+    void stalledRecoveryChangesNothingAfterAnotherHasFinished() throws Exception {
+        var isLocked = new AtomicBoolean(true);
+        DataLossWriter.LockCheck stallingCheck = () -> {
+            if (!isLocked.getAndSet(false)) throw new IOException("unlocked");
+            DataLossWriter.restoreInPlace(this::connectStore, () -> {});
+            try (var writer = new BlockingWriter(this::connectStore)) {
+                for (int shard : List.of(0, 1))
+                    writer.writeOperations(List.of(new WriteOperation.AcquireLease(
+                            shard, 7, writer.readLease(shard).epoch(), "broker", 0)));
+            }
+            Thread.sleep(REPEAT_DELAY_MILLIS);
+        };
+
+        var failure =
+                assertThrows(IOException.class, () -> DataLossWriter.restoreInPlace(this::connectStore, stallingCheck));
+
+        assertEquals("unlocked", failure.getMessage());
+        try (var writer = new BlockingWriter(this::connectStore)) {
+            for (int shard : List.of(0, 1))
+                assertEquals(7, writer.readLease(shard).owner());
+        }
+    }
+
     private void restoreShard(int affectedShard) throws Exception {
         try (var writer = new BlockingWriter(this::connectStore)) {
             DataLossWriter.restoreInPlace(
-                    writer, shard -> shard == affectedShard, shard -> true, DataLossWriter.createRandomId());
+                    writer, shard -> shard == affectedShard, shard -> true, DataLossWriter.createRandomId(), () -> {});
         }
     }
 

@@ -8,6 +8,9 @@ import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.Seals;
+import io.fenceq.store.SlotStore;
+import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.move.ShardHistory;
@@ -23,39 +26,42 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Takes the steps of {@code store recover}, except for the start of a replay, in a node with {@code --single-replica} whose directory is a copy. That option
- * accepts in advance that a copy may be outdated. Any other loss waits for the command.
+ * Takes the steps of {@code store recover} in a node with {@code --single-replica} whose directory is a copy. That option
+ * accepts in advance that a copy may be outdated. Any other loss waits for the command, and so does one of several replica sets.
  */
 final class SingleReplicaRecovery implements AutoCloseable {
     private static final long POLL_INTERVAL_MILLIS = 20;
+    private static final Logger LOG = LoggerFactory.getLogger(SingleReplicaRecovery.class);
 
-    private final String nodeName;
+    private final StoreNodeOptions options;
     private final RecoveryLock lock;
     private final ConsensusHost<List<WriteResult>> consensus;
     private final List<GroupStateMachine> states;
-    private final IntFunction<List<Integer>> shardsByGroup;
+    private final StoreLayout layout;
     private final Thread thread;
 
     SingleReplicaRecovery(
-            String nodeName,
+            StoreNodeOptions options,
             RecoveryLock lock,
             ConsensusHost<List<WriteResult>> consensus,
             List<GroupStateMachine> states,
-            IntFunction<List<Integer>> shardsByGroup,
+            StoreLayout layout,
             Consumer<Throwable> onFatalError) {
-        this.nodeName = nodeName;
+        this.options = options;
         this.lock = lock;
         this.consensus = consensus;
         this.states = states;
-        this.shardsByGroup = shardsByGroup;
+        this.layout = layout;
         thread = new Thread(() -> runOrReport(onFatalError), "fenceq-store-recovery");
     }
 
@@ -81,12 +87,25 @@ final class SingleReplicaRecovery implements AutoCloseable {
         if (hasCopy()) lock.setLocked(true);
         consensus.acceptMajorityLoss();
         waitForEveryGroup(group -> consensus.getLog(group).isLeader());
-        // The shards of a store that has changed its replica sets can be marked only with the help of all sets.
-        if (!lock.isLocked() || hasStoredLayout()) return;
+        if (!lock.isLocked()) return;
+        // The other sets have queues to pause too, and after a change only all of them tell where the shards are.
+        if (options.replicaSet().count() > 1 || hasStoredLayout()) {
+            LOG.warn(
+                    "The directory is a copy, and its store has or had further replica sets; run `fenceq store recover`");
+            return;
+        }
         for (int group = 0; group < states.size(); group++) {
             while (!tryMarkShards(group)) Thread.sleep(POLL_INTERVAL_MILLIS);
         }
+        var store = new LocalSlotStore();
+        for (int shard = 0; shard < layout.getShardCount(); shard++) {
+            LeaseRecord lease =
+                    requireNonNull(states.get(layout.getGroup(shard)).findLease(shard));
+            if (!Seals.isDropped(lease)) options.queuePauser().pauseQueues(store, shard, lease, lease.lastSequence());
+        }
         lock.setLocked(false);
+        LOG.warn("The directory is a copy, which may lack confirmed tasks, so every queue is paused."
+                + " Enqueue any lost tasks again, and then run `fenceq backup resume --address ...`");
     }
 
     private boolean hasStoredLayout() throws InterruptedException {
@@ -105,7 +124,7 @@ final class SingleReplicaRecovery implements AutoCloseable {
     }
 
     private boolean canContinueAlone(int group) {
-        return consensus.getMembers(group).equals(List.of(nodeName))
+        return consensus.getMembers(group).equals(List.of(options.nodeName()))
                 && (consensus.isCopy(group) || consensus.getRecoveryState(group) == RecoveryState.INTACT);
     }
 
@@ -114,7 +133,8 @@ final class SingleReplicaRecovery implements AutoCloseable {
         long owner = new SecureRandom().nextLong(1, Long.MAX_VALUE);
         long clockEpoch = LeaseRecord.deriveEpochFromClock(System.currentTimeMillis());
         List<WriteOperation> operations = new ArrayList<>();
-        for (int shard : shardsByGroup.apply(group)) {
+        for (int shard = 0; shard < layout.getShardCount(); shard++) {
+            if (layout.getGroup(shard) != group) continue;
             LeaseRecord lease = requireNonNull(states.get(group).findLease(shard));
             ShardHistory history = ShardHistory.readHistory(operation -> readRows(group, operation), shard, lease);
             // An interrupted `store replica-sets --add` has dropped the slot.
@@ -123,18 +143,26 @@ final class SingleReplicaRecovery implements AutoCloseable {
                     history.createMarkerOperations(shard, lease, owner, Math.max(clockEpoch, lease.epoch() + 2)));
         }
         if (operations.isEmpty()) return true;
+        return tryWrite(group, operations)
+                .filter(results -> results.stream().noneMatch(WriteResult.Fenced.class::isInstance))
+                .isPresent();
+    }
+
+    /** Returns no results if the outcome is unknown. */
+    private Optional<List<WriteResult>> tryWrite(int group, List<WriteOperation> operations)
+            throws InterruptedException {
         ByteBuf command = Unpooled.buffer();
         WriteCodec.encodeRequest(operations, command);
-        BlockingQueue<Boolean> outcome = new LinkedBlockingQueue<>();
+        BlockingQueue<Optional<List<WriteResult>>> outcome = new LinkedBlockingQueue<>();
         consensus.getLog(group).proposeCommand(command.nioBuffer(), new ProposalCallback<>() {
             @Override
             public void onApplied(List<WriteResult> results) {
-                outcome.add(results.stream().noneMatch(WriteResult.Fenced.class::isInstance));
+                outcome.add(Optional.of(List.copyOf(results)));
             }
 
             @Override
             public void onFailed(ProposalFailure failure) {
-                outcome.add(false);
+                outcome.add(Optional.empty());
             }
         });
         return outcome.take();
@@ -152,5 +180,37 @@ final class SingleReplicaRecovery implements AutoCloseable {
     public void close() {
         thread.interrupt();
         Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    /** The node's own groups, without the recovery lock. */
+    private final class LocalSlotStore implements SlotStore {
+        @Override
+        public StoreLayout getLayout() {
+            return layout;
+        }
+
+        @Override
+        public void adoptLayout(StoreLayout newLayout) {
+            throw new UnsupportedOperationException("a node reaches only its own replica set");
+        }
+
+        @Override
+        public List<WriteResult> write(int group, List<WriteOperation> operations) throws InterruptedException {
+            Optional<List<WriteResult>> results;
+            while ((results = tryWrite(group, operations)).isEmpty()) Thread.sleep(POLL_INTERVAL_MILLIS);
+            return results.orElseThrow();
+        }
+
+        @Override
+        public List<ReadResult> read(int group, List<ReadOperation> operations) throws InterruptedException {
+            List<ReadResult> results = new ArrayList<>();
+            for (ReadOperation operation : operations) results.add(readRows(group, operation));
+            return results;
+        }
+
+        @Override
+        public boolean isSpaceLow(int group) {
+            return false;
+        }
     }
 }

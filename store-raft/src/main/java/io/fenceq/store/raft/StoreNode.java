@@ -242,7 +242,7 @@ public final class StoreNode implements AutoCloseable {
                                 status, selectUnmetConditions(host, conditions), syncCount.sum(), syncNanos.sum()));
         if (options.isSingleReplica() && nodeNames.size() == 1) {
             addResource(new SingleReplicaRecovery(
-                            options.nodeName(), recoveryLock, consensus, states, this::listShards, onFatalError))
+                            options, recoveryLock, consensus, states, host.getLayout(), onFatalError))
                     .start();
         }
         if (!options.isKeptWhenSlow()) health.startProbing(new HealthSubject(consensus, eventLoop));

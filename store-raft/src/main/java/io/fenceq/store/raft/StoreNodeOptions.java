@@ -26,6 +26,7 @@ import java.util.TreeMap;
  * @param diskQuotaBytes the data directory's share of its disk, or {@link #NO_DISK_QUOTA}
  * @param isKeptWhenSlow whether the node keeps its leadership although it is slower than the others
  * @param isSingleReplica whether a one-node store refuses other replicas, and in return starts from a copy without an operator
+ * @param queuePauser starts the replay in such a copy; the default, for a store without brokers, changes nothing
  * @param ownsHeap whether the node is alone in its JVM, so that it may fill the heap and collect it at its start
  */
 public record StoreNodeOptions(
@@ -44,6 +45,7 @@ public record StoreNodeOptions(
         WriteTimeouts writeTimeouts,
         boolean isKeptWhenSlow,
         boolean isSingleReplica,
+        QueuePauser queuePauser,
         boolean ownsHeap) {
     public static final int DEFAULT_SHARD_COUNT = 1024;
 
@@ -99,6 +101,7 @@ public record StoreNodeOptions(
         private WriteTimeouts writeTimeouts = WriteTimeouts.NONE;
         private boolean isKeptWhenSlow;
         private boolean isSingleReplica;
+        private QueuePauser queuePauser = (store, shard, lease, lastSequence) -> {};
         private boolean ownsHeap;
 
         private Builder(Path dataDirectory, String nodeName, Map<String, String> addressByNodeName) {
@@ -169,6 +172,11 @@ public record StoreNodeOptions(
             return this;
         }
 
+        public Builder setQueuePauser(QueuePauser queuePauser) {
+            this.queuePauser = queuePauser;
+            return this;
+        }
+
         public Builder setOwnsHeap(boolean ownsHeap) {
             this.ownsHeap = ownsHeap;
             return this;
@@ -191,6 +199,7 @@ public record StoreNodeOptions(
                     writeTimeouts,
                     isKeptWhenSlow,
                     isSingleReplica,
+                    queuePauser,
                     ownsHeap);
         }
     }

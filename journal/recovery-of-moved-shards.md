@@ -63,7 +63,7 @@ A queue's partitions can be in every set, so a replay must pause all of them.
 | **The command pauses the rows of all shards, and marks only those of its set** | Chosen. It is the code that PostgreSQL already used |
 
 Initial sets did not know each other. The first broker now stores their addresses with the binding, so the command needs no option unless the set [has new addresses](bugs/store-recovery/copies-change-original.md). An intact catalog reconciles when it finds its record restored.
-A `--single-replica` node starts no replay by itself, because moving a development directory must not pause its queues.
+A `--single-replica` node at first started no replay, so that moving a development directory would pause nothing. That [let tasks overtake lost ones](bugs/store-recovery/single-replica-starts-no-replay.md).
 
 ## Costs
 

@@ -6,6 +6,6 @@ Found by an independent tester (a model). After set 0 had restarted with new add
 
 **Wrong guess.** Each set's leader published its addresses by itself. A node cannot tell a move from a copy, so [a copy redirected its original](../store-recovery/copies-change-original.md), and that fix was reverted.
 
-**State.** Open. `store replicas --add` with a current replica of set 0 publishes the addresses.
+**Fix.** Only the operator can state that the nodes have moved, so `store replicas` takes `--other-sets`, and its error names that option.
 
-**Test.** `ReplicaSetsCommandTest.tellsTheOtherSetsOfTheNewAddressOfSetZero` expects the failure, and checks that workaround.
+**Tests.** `ReplicaSetsCommandTest.changesTheReplicasOfAnotherSetAfterSetZeroHasMoved` and `tellsTheOtherSetsOfTheNewAddressOfSetZero`.

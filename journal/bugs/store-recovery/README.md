@@ -25,3 +25,8 @@
 - [Overlapping recoveries left slots that replaced live shards](overlapping-recoveries.md)
 - [Recovering an added set erased set 0](added-set-erases-set-0.md)
 - [Recovering copies of a store changed the running original](copies-change-original.md)
+- [A client of a snapshot reached the original once that returned](snapshot-reaches-returning-original.md)
+- [A `--single-replica` copy started no replay](single-replica-starts-no-replay.md)
+- [Partitions stayed paused if a waiting set got its disks back](returning-disks-leave-partitions-paused.md)
+- [A stalled recovery continued after another had finished](stalled-recovery-continues.md)
+- [A broker exited while the store restarted after a set's removal](broker-exits-before-log-replay.md)

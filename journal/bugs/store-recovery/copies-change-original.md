@@ -15,7 +15,7 @@ One rule in the discovery now covers all clients. A set that has none of its sto
 The client then ignores every stored address, and needs a seed in each set. A recovery stores the addresses that it was given, so later clients need no more seeds than before.
 Refusing the stored addresses after every move was rejected, because a set that moves with its disks must keep working. A silent old address delays a client's start by 5 s until the new one is stored.
 
-**Open.** A copy that serves without `store recover` looks like a move while its original is down.
+**Later.** A copy that serves without `store recover` looks like a move while its original is down, so [the probe was removed](snapshot-reaches-returning-original.md).
 
 **Tests.** `ReplicaSetsCommandTest.copyOfAnAddedSetLeavesTheLayoutOfTheOriginalUnchanged`, `recoveryOfCopiedInitialSetsWritesOnlyToNamedSets`, `recoveryOfCopiesWithAnAddedSetWritesOnlyToNamedSets`,
 `clientOfRecoveredCopiesWritesOnlyToThem` and `clientOfCopiesWithTheStoredAddressesOfTheirOriginalWritesOnlyToThem`.

@@ -196,9 +196,11 @@ final class SingleReplicaRecovery implements AutoCloseable {
 
         @Override
         public List<WriteResult> write(int group, List<WriteOperation> operations) throws InterruptedException {
-            Optional<List<WriteResult>> results;
-            while ((results = tryWrite(group, operations)).isEmpty()) Thread.sleep(POLL_INTERVAL_MILLIS);
-            return results.orElseThrow();
+            while (true) {
+                Optional<List<WriteResult>> results = tryWrite(group, operations);
+                if (results.isPresent()) return results.orElseThrow();
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+            }
         }
 
         @Override

@@ -20,7 +20,7 @@ These were compared by reasoning, not measured.
 ## Design
 
 The owner adds up the age that the client states, the time for which a broker held the headers, the delay of the stream, and the time since the gateway began the call, which follows from the call's deadline.
-Each part is an upper bound on one clock. Shard time never runs fast, so subtracting the age gives a time no later than the first try. An error therefore lengthens the retention, which is a minimum anyway.
+Each part is an upper bound on one clock. Shard time never runs fast, so subtracting the age gives a time no later than the first try. The brokers' part can be [far too high](bugs/tasks/duplicate-by-length-of-pause.md), so the owner refuses a try whose answer depends on more than 250 ms of it.
 
 The time since the gateway began the call enforces `timeout_millis`, at the one place where an enqueue is decided. No hop or queue can then restart it. The gateway itself refuses an enqueue that a pause of its own may have outlasted.
 The first version also counted the stream's delay. That is only an upper bound: in one of 600 simulated seeds, a client that had paused at its stream's start and whose clock drifted had every enqueue refused, for good.

@@ -16,6 +16,8 @@ Deduplication, receipts, lease times and the order of enqueues in a broker. The 
 - [A late signal was reported as timely once its step had continued](late-signal-after-next-step.md)
 - [A lease expired before its hand-out was committed](lease-expired-before-hand-out.md)
 - [A call that was retried for over 5 minutes ran a finished task again](retry-after-grace-period.md)
+- [An enqueue that flow control had held was applied after its timeout](enqueue-held-beyond-timeout.md)
+- [A new task was confirmed as a duplicate after a broker's pause](duplicate-by-length-of-pause.md)
 - [The retry of a full batch was refused as too large](ages-exceed-batch-limit.md)
 - [A refused duplicate call let a successor overtake](refused-duplicate-enqueue.md)
 - [A repeated enqueue returned another task ID after a redrive](repeated-enqueue-after-redrive.md)

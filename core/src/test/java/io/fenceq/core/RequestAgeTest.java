@@ -17,6 +17,7 @@ import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -173,6 +174,45 @@ class RequestAgeTest {
         broker.call(batch.replace("age_millis", "upload_millis"));
 
         assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"payload of", "other"})
+    void callAfterAPauseIsNoDuplicateByTheLengthOfThatPause(String payloadPrefix) {
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS - 2_000);
+        broker.pauseMillis(4_000);
+        String enqueue = formatEnqueue("charge", "").replace("payload of", payloadPrefix);
+
+        broker.assertFails(UNAVAILABLE, enqueue);
+
+        broker.advanceMillis(1_500);
+        assertFalse(broker.call("call_order {age_millis: 1500}" + enqueue)
+                .getEnqueueTask()
+                .getDuplicate());
+    }
+
+    @Test
+    void callOfAStreamWhoseClockHasStoodStillIsNoDuplicateByThatTime() throws TextFormat.ParseException {
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS - 2_000);
+        List<ServerFrame> frames = new ArrayList<>();
+        var stream = broker.openStream(frames);
+        stream.onFrame(TextFormat.parse("worker_time_millis: 500", ClientFrame.class));
+        broker.advanceMillis(4_000);
+
+        stream.onFrame(TextFormat.parse(
+                "worker_time_millis: 501 requests {" + formatEnqueue("charge", "") + "}", ClientFrame.class));
+        broker.advanceMillis(10);
+
+        assertEquals(
+                List.of(UNAVAILABLE),
+                frames.stream()
+                        .flatMap(frame -> frame.getResponsesList().stream())
+                        .map(response -> response.getProblem().getCode())
+                        .toList());
     }
 
     @Test

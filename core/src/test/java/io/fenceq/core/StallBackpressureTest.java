@@ -1,5 +1,6 @@
 package io.fenceq.core;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +10,7 @@ import io.fenceq.core.access.Principal;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
@@ -19,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One stream that obeys flow control, and repeats each refused enqueue behind those that it has buffered. */
 class StallBackpressureTest {
@@ -41,6 +45,26 @@ class StallBackpressureTest {
         assertEquals(0, producer.refusedCount);
         assertTrue(producer.maxWaitMillis < 3_500, "maxWaitMillis=" + producer.maxWaitMillis);
         assertTrue(producer.bufferedRequests.isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void enqueueIsNotAppliedAfterAHoldThatExceedsItsTimeout(boolean hasClock) {
+        load.startWorker();
+        producer.hasClock = hasClock;
+        producer.runMillis(1_000);
+        model.stallStoreMillis(2_500);
+        producer.runMillis(1_500);
+        assertEquals(0, producer.windowBytes);
+
+        long heldId = producer.createRequestWithTimeout();
+        producer.runMillis(14_000);
+        long timelyId = producer.createRequestWithTimeout();
+        producer.runMillis(100);
+
+        assertEquals(
+                Map.of(heldId, ErrorCode.UNAVAILABLE, timelyId, ErrorCode.ERROR_CODE_UNSPECIFIED),
+                producer.codesByTimedRequestId);
     }
 
     @Test
@@ -86,6 +110,8 @@ class StallBackpressureTest {
         private final Random random = new Random(1);
         private int tasksPerStep = CAPACITY * 7 / 10 * STEP_MILLIS / 1_000;
         private int windowBytes = Integer.MAX_VALUE;
+        private final Map<Long, ErrorCode> codesByTimedRequestId = new HashMap<>();
+        private boolean hasClock = true;
         private int refusedCount;
         private long maxWaitMillis;
         private long nextId;
@@ -94,13 +120,26 @@ class StallBackpressureTest {
             for (int step = 0; step < millis / STEP_MILLIS; step++) {
                 for (int index = 0; index < tasksPerStep; index++) createRequest();
                 for (int index = 0; index < 1_000 && windowBytes > 0 && !bufferedRequests.isEmpty(); index++) {
+                    Request request = bufferedRequests.remove();
+                    long timeMillis = request.hasTimeoutMillis()
+                            ? requireNonNull(dueMillisById.get(request.getId()))
+                            : model.getWallMillis();
                     stream.onFrame(ClientFrame.newBuilder()
-                            .setWorkerTimeMillis(model.getWallMillis())
-                            .addRequests(bufferedRequests.remove())
+                            .setWorkerTimeMillis(hasClock ? timeMillis : 0)
+                            .addRequests(request)
                             .build());
                 }
                 model.runMillis(STEP_MILLIS);
             }
+        }
+
+        long createRequestWithTimeout() {
+            createRequest();
+            bufferedRequests.add(bufferedRequests.removeLast().toBuilder()
+                    .setTimeoutMillis(200)
+                    .build());
+            codesByTimedRequestId.put(nextId, ErrorCode.UNRECOGNIZED);
+            return nextId;
         }
 
         private void createRequest() {
@@ -117,6 +156,9 @@ class StallBackpressureTest {
         @Override
         public void send(ServerFrame frame) {
             for (Response response : frame.getResponsesList()) {
+                if (codesByTimedRequestId.replace(
+                                response.getId(), response.getProblem().getCode())
+                        != null) continue;
                 if (response.hasProblem()) {
                     refusedCount++;
                     bufferedRequests.add(requestsById.get(response.getId()));

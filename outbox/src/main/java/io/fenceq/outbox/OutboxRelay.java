@@ -77,6 +77,9 @@ public final class OutboxRelay implements AutoCloseable {
     private final RelayWindows windows = new RelayWindows();
     private int lockedBatchCount;
     private long lockDeadlineNanos;
+    /** While this is positive, no row is locked, so that those that await a standby get a whole pass over the keys. */
+    private int remainingUnlockedPassCount;
+
     private String cursor = FIRST_CURSOR;
     private long nextExpiryNanos = System.nanoTime();
     private long nextWarningNanos = System.nanoTime();
@@ -162,7 +165,7 @@ public final class OutboxRelay implements AutoCloseable {
         if (windows.isFull(/* isRetry= */ false)) return false;
         List<Row> page = session.readPage(cursor);
         if (!session.hasLockedRows()) lockDeadlineNanos = System.nanoTime() + LOCKED_TRY_TIMEOUT.toNanos();
-        boolean canLockRows = System.nanoTime() - lockDeadlineNanos < 0;
+        boolean canLockRows = System.nanoTime() - lockDeadlineNanos < 0 && remainingUnlockedPassCount == 0;
         Map<String, List<Row>> rowsByKey = new LinkedHashMap<>();
         for (Row row : page)
             rowsByKey.computeIfAbsent(row.relayKey(), key -> new ArrayList<>()).add(row);
@@ -177,6 +180,10 @@ public final class OutboxRelay implements AutoCloseable {
             boolean isRetry = rows.get(0).hasFailed();
             if (windows.containsKey(cursor) || rows.get(0).isDelayed() || windows.isFull(isRetry)) continue;
             if (rows.get(0).wasRefused() && !canLockRows) continue;
+            if (rows.get(0).awaitsStandby() && session.hasLockedRows()) {
+                remainingUnlockedPassCount = 2; // The rest of the present pass, and the next.
+                continue;
+            }
             List<Row> batch = selectBatch(rows);
             batches.add(batch);
             windows.addBatch(
@@ -187,6 +194,7 @@ public final class OutboxRelay implements AutoCloseable {
         }
         boolean isLastPage = visitedKeyCount == rowsByKey.size() && page.size() < RelaySession.PAGE_ROWS;
         if (isLastPage) cursor = FIRST_CURSOR;
+        if (isLastPage && remainingUnlockedPassCount > 0 && !session.hasLockedRows()) remainingUnlockedPassCount--;
         if (!batches.isEmpty()) sendBatches(session, batches);
         return !isLastPage;
     }
@@ -197,6 +205,7 @@ public final class OutboxRelay implements AutoCloseable {
         try {
             contentsById.putAll(session.readContents(
                     rows.stream().filter(row -> !row.wasRefused()).toList()));
+            if (rows.stream().anyMatch(Row::awaitsStandby)) session.awaitStandbys();
             contentsById.putAll(
                     session.lockContents(rows.stream().filter(Row::wasRefused).toList()));
         } catch (SQLException | RuntimeException e) {

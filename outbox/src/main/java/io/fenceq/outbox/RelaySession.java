@@ -1,5 +1,7 @@
 package io.fenceq.outbox;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -45,7 +47,8 @@ final class RelaySession implements AutoCloseable {
     /** There is no watermark of IDs, which would skip a row whose transaction commits after one with a higher ID. */
     private static final String READ_PAGE = """
             SELECT id, relay_key, octet_length(payload) + octet_length(options), failure_count > 0,
-              retry_at > statement_timestamp(), last_error LIKE '%%OUTCOME_UNKNOWN:%%', queue
+              retry_at > statement_timestamp(), last_error LIKE '%%OUTCOME_UNKNOWN:%%', queue,
+              failure_count = 0 AND (SELECT current_setting('synchronous_standby_names') <> '')
             FROM fenceq_outbox WHERE relay_key > ? ORDER BY relay_key, id LIMIT %s""".formatted(PAGE_ROWS);
 
     private static final String READ_REQUESTS =
@@ -76,6 +79,10 @@ final class RelaySession implements AutoCloseable {
             FROM unnest(?::bigint[], ?::text[]) f(id, error)
             WHERE o.id = (SELECT id FROM fenceq_outbox WHERE id = f.id FOR UPDATE SKIP LOCKED)""";
 
+    /** After a crash or a cancelled wait, a primary shows commits that its synchronous standbys lack. A later commit waits for them. */
+    private static final String AWAIT_STANDBYS = """
+            BEGIN; SET LOCAL synchronous_commit TO DEFAULT; UPDATE fenceq_outbox_state SET version = version; COMMIT""";
+
     private static final String HAS_CLOSING_RELAY = """
             SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND mode = 'ShareLock' AND (classid::int, objid::int) = (%s)
               AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))""".formatted(Outbox.CLOSING_LOCK);
@@ -100,6 +107,7 @@ final class RelaySession implements AutoCloseable {
      * A row without its content.
      *
      * @param isInDoubt whether its latest try had an unknown outcome
+     * @param awaitsStandby whether {@link #awaitStandbys} must precede its try
      */
     record Row(
             long id,
@@ -108,7 +116,8 @@ final class RelaySession implements AutoCloseable {
             boolean hasFailed,
             boolean isDelayed,
             boolean isInDoubt,
-            String queue) {
+            String queue,
+            boolean awaitsStandby) {
         /** An operator may assume that such a row is not enqueued, and correct or delete it. */
         boolean wasRefused() {
             return hasFailed && !isInDoubt;
@@ -137,9 +146,13 @@ final class RelaySession implements AutoCloseable {
     /** Returns whether this is now the only active relay. It stays so until {@link #unlock} or its close. */
     boolean tryLock() throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            try (ResultSet result = statement.executeQuery("SELECT pg_try_advisory_lock(" + Outbox.RELAY_LOCK
-                    + "), has_function_privilege('pg_terminate_backend(int, bigint)', 'EXECUTE')")) {
+            try (ResultSet result = statement.executeQuery(
+                    "SELECT pg_try_advisory_lock(" + Outbox.RELAY_LOCK
+                            + "), has_function_privilege('pg_terminate_backend(int, bigint)', 'EXECUTE'), pg_is_in_recovery()")) {
                 result.next();
+                // The locks of a standby exclude no session of its primary, and its rows can be outdated.
+                if (result.getBoolean(3))
+                    throw new SQLException("the database is a standby; a relay needs the primary");
                 if (result.getBoolean(1) || !result.getBoolean(2)) return result.getBoolean(1);
             }
             statement.execute(TERMINATE_STALLED_RELAY);
@@ -164,6 +177,16 @@ final class RelaySession implements AutoCloseable {
         }
     }
 
+    /** Returns once the synchronous standbys have all rows that were read before. No row may be locked. */
+    void awaitStandbys() throws SQLException {
+        checkState(!hasLockedRows(), "the commit would unlock rows");
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(AWAIT_STANDBYS);
+            if (statement.getWarnings() != null)
+                throw new SQLException("the wait for a synchronous standby has ended early", statement.getWarnings());
+        }
+    }
+
     /** Returns the oldest rows of the keys after {@code relayKey}, ordered by key and ID. */
     List<Row> readPage(String relayKey) throws SQLException {
         List<Row> rows = new ArrayList<>();
@@ -178,7 +201,8 @@ final class RelaySession implements AutoCloseable {
                             row.getBoolean(4),
                             row.getBoolean(5),
                             row.getBoolean(6),
-                            row.getString(7)));
+                            row.getString(7),
+                            row.getBoolean(8)));
                 }
             }
         }

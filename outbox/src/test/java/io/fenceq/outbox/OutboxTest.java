@@ -379,6 +379,65 @@ class OutboxTest {
     }
 
     @Test
+    void relayDoesNotBecomeActiveOnStandby() throws Exception {
+        try (var primary = new LocalPostgres();
+                var standby = new LocalPostgres()) {
+            startReplicatedOutbox(primary, standby);
+            try (var session = new RelaySession(createDataSource(standby))) {
+                assertFails("standby", session::tryLock);
+            }
+        }
+    }
+
+    @Test
+    void enqueuesNoRowThatSynchronousStandbyLacks() throws Exception {
+        try (var primary = new LocalPostgres();
+                var standby = new LocalPostgres()) {
+            startReplicatedOutbox(primary, standby);
+            standby.kill();
+            try (Connection writer = primary.openConnection("postgres");
+                    var statement = writer.createStatement()) {
+                // Such a row is visible like one whose wait a crash or a cancellation has ended.
+                statement.execute("SET synchronous_commit = local");
+                Outbox.addTask(writer, "mistyped", createTask("account-1", "charge"));
+                Outbox.addTask(writer, queue, createTask("account-2", "payout"));
+            }
+            try (var unused =
+                    OutboxRelay.start(createDataSource(primary), ClientOptions.of(List.of(server.getAddress())))) {
+                primary.waitUntilTrue("""
+                        SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend')
+                          OR EXISTS (SELECT FROM fenceq_outbox_relayed)""");
+                assertEquals(List.of(), listTaskKeys());
+
+                standby.restart();
+
+                assertEquals(List.of("payout"), receiveTaskKeys(1));
+                try (Connection writer = primary.openConnection("postgres")) {
+                    // Its retries lock the refused row.
+                    for (int index = 0; index < 20; index++) {
+                        Outbox.addTask(writer, queue, createTask("account-2", "other-" + index));
+                        primary.waitUntilTrue("SELECT count(*) = 1 FROM fenceq_outbox");
+                    }
+                }
+            }
+        }
+    }
+
+    private static void startReplicatedOutbox(LocalPostgres primary, LocalPostgres standby) throws Exception {
+        primary.startAsPrimary();
+        try (Connection writer = primary.openConnection("postgres")) {
+            Outbox.createSchema(writer);
+        }
+        standby.startAsSynchronousStandby(primary);
+    }
+
+    private static PGSimpleDataSource createDataSource(LocalPostgres database) {
+        var dataSource = new PGSimpleDataSource();
+        dataSource.setUrl(database.getUrl("postgres"));
+        return dataSource;
+    }
+
+    @Test
     void waitsForLockWithRoleThatMayEndNoSession() throws Exception {
         executeSql("""
                 CREATE ROLE limited LOGIN IN ROLE pg_read_all_data, pg_write_all_data;

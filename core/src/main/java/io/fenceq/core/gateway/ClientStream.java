@@ -348,7 +348,8 @@ final class ClientStream implements SessionStream, ClientListener {
             return;
         }
         boolean isRetrySample = isEnqueue && inputThrottle.detectsRetries() && Enqueues.isSampled(request.getTaskKey());
-        if (!isFrameLate() && !isRetrySample && StreamCall.tryStart(this, request)) pendingRequestCount++;
+        boolean wasHeld = request.hasTimeout() && inputThrottle.getHeldMillis(callerStatus.transitMillis) > 0;
+        if (!isFrameLate() && !isRetrySample && !wasHeld && StreamCall.tryStart(this, request)) pendingRequestCount++;
         else submit(request.toMessage());
     }
 
@@ -371,12 +372,17 @@ final class ClientStream implements SessionStream, ClientListener {
                     refuseUnread(id, request.hasTimeoutMillis());
                     return;
                 }
+                long heldMillis =
+                        request.getTimeoutMillis() == 0 ? 0 : inputThrottle.getHeldMillis(callerStatus.transitMillis);
+                if (heldMillis > 0) {
+                    submitHeldEnqueue(request, heldMillis);
+                    return;
+                }
             }
             default -> {}
         }
         if (!request.hasLeaseTasks()) {
-            pendingRequestCount++;
-            gateway.submit(principal, request, callerStatus, createCallback(request, isFrameLate()));
+            submitCall(request);
             return;
         }
         long pollId = gateway.pools.createId();
@@ -386,6 +392,28 @@ final class ClientStream implements SessionStream, ClientListener {
             sendResponse(id, response);
         });
         cancellationsByPollId.replace(pollId, cancellation);
+    }
+
+    /** An owner counts a timeout from the start of the gateway's call. */
+    private void submitHeldEnqueue(Request request, long heldMillis) {
+        long timeoutMillis = Integer.toUnsignedLong(request.getTimeoutMillis());
+        if (heldMillis < timeoutMillis) {
+            submitCall(request.toBuilder()
+                    .setTimeoutMillis((int) (timeoutMillis - heldMillis))
+                    .build());
+            return;
+        }
+        inputThrottle.recordTimeoutInHold();
+        sendResponse(
+                request.getId(),
+                Problems.createResponse(
+                        ErrorCode.UNAVAILABLE,
+                        "flow control may have delayed the request beyond timeoutMillis=" + timeoutMillis));
+    }
+
+    private void submitCall(Request request) {
+        pendingRequestCount++;
+        gateway.submit(principal, request, callerStatus, createCallback(request, isFrameLate()));
     }
 
     private static LeaseNotice createNotice(LeasedTask task) {

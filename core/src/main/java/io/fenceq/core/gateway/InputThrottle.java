@@ -56,6 +56,11 @@ final class InputThrottle {
     private boolean isDisabled;
     private boolean hasClientClock;
     private boolean isRoutingClient;
+    private boolean hasTimedOutInHold;
+
+    // The latest period with a limited window, including the arrival of what the client has buffered meanwhile.
+    private long holdStartNanos;
+    private long holdEndNanos = Long.MIN_VALUE;
 
     /** Whether the stream has repeated a recent task, or has been throttled. Until then, its duplicates are a replay. */
     private boolean hasRetried;
@@ -192,11 +197,36 @@ final class InputThrottle {
                 ? 0
                 : remainingThrottledChecks > 0 ? THROTTLED_WINDOW_BYTES : Integer.MAX_VALUE;
         // The buffer of a client that retries after its own timeout would fill with tries that nobody awaits.
-        if (!isDisabled && !isRoutingClient && (hasClientClock || !hasRetried))
-            newWindowBytes = Math.min(newWindowBytes, scheduler.stallBackpressure.updateWindowBytes());
+        boolean hasBackpressure =
+                !isDisabled && !isRoutingClient && (hasClientClock || !(hasRetried || hasTimedOutInHold));
+        int stallWindowBytes = hasBackpressure ? scheduler.stallBackpressure.updateWindowBytes() : Integer.MAX_VALUE;
+        newWindowBytes = Math.min(newWindowBytes, stallWindowBytes);
+        if ((hasClientClock ? newWindowBytes : stallWindowBytes) < Integer.MAX_VALUE) extendHold();
         if (newWindowBytes == windowBytes) return;
         windowBytes = newWindowBytes;
         link.limitInputWindow(windowBytes);
+    }
+
+    private void extendHold() {
+        long nowNanos = scheduler.getNanos();
+        if (nowNanos >= holdEndNanos) holdStartNanos = nowNanos;
+        holdEndNanos = nowNanos + MAX_BUFFER_ARRIVAL_NANOS;
+    }
+
+    /**
+     * Returns an upper bound of the time for which a limited window has delayed a request that arrives now. {@code frameDelayMillis}
+     * alone is none to act on: it stays too high after the client's clock has stood still.
+     */
+    long getHeldMillis(long frameDelayMillis) {
+        long nowNanos = scheduler.getNanos();
+        if (nowNanos >= holdEndNanos) return 0;
+        long holdMillis = (nowNanos - holdStartNanos) / MILLISECOND;
+        return hasClientClock ? Math.min(holdMillis, frameDelayMillis) : holdMillis;
+    }
+
+    /** Without the client's clock, new requests count as held too, so the backpressure must end. */
+    void recordTimeoutInHold() {
+        hasTimedOutInHold = true;
     }
 
     private static int countDuplicates(Response response) {

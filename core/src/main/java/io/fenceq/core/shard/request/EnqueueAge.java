@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what the time since an enqueue was sent still allows. See journal/request-age.md. */
 final class EnqueueAge {
+    /** A delay up to this counts as exact. Every retry of a call from just before a retention's end would otherwise be refused. */
+    private static final long DELAY_TOLERANCE_MILLIS = 250;
+
     private EnqueueAge() {}
 
     /** Returns a shard time that is no later than the first try of {@code task}, because shard time never runs fast. */
@@ -23,13 +26,20 @@ final class EnqueueAge {
         return subtractAge(shard, call, call.callOrder == null ? 0 : Enqueues.getOldestAgeMillis(call.callOrder));
     }
 
-    /** Returns {@code firstTryMillis}, unless the age behind it may be another task's. Then this try may be the first. */
+    /**
+     * Returns a shard time that is no earlier than the first try of {@code task}, within {@link #DELAY_TOLERANCE_MILLIS}. The age
+     * behind {@code firstTryMillis} may be another task's, and the delay that the brokers add is only an upper bound.
+     */
     static long getLatestFirstTryMillis(Shard shard, ShardCall call, NewTask task, long firstTryMillis) {
         boolean hasOwnAge = !call.isBatch
                 || task.options.hasAgeMillis()
                 || call.callOrder == null
                 || Enqueues.getOldestAgeMillis(call.callOrder) <= 0;
-        return hasOwnAge ? firstTryMillis : subtractAge(shard, call, 0);
+        long earliestMillis = hasOwnAge ? firstTryMillis : subtractAge(shard, call, 0);
+        long delayMillis = call.getDelayMillis(getNowMillis(shard));
+        return delayMillis <= DELAY_TOLERANCE_MILLIS
+                ? earliestMillis
+                : Math.min(shard.tenure.getShardTimeMillis(), earliestMillis + delayMillis);
     }
 
     /**

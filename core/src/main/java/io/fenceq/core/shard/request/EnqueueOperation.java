@@ -52,7 +52,7 @@ final class EnqueueOperation extends RequestOperation {
         final long contentDigest;
 
         // The task key's retention is judged as of a shard time in this range. The bounds are equal if the task has its
-        // own age.
+        // own age, and this try was not delayed.
         final long firstTryMillis;
         final long latestFirstTryMillis;
 
@@ -417,8 +417,7 @@ final class EnqueueOperation extends RequestOperation {
                         item,
                         ErrorCode.UNAVAILABLE,
                         "the retention of taskKey=" + item.newTask.getTaskKey()
-                                + " has ended since the first try of the"
-                                + " batch's oldest task; state the task's own ageMillis, or send it alone");
+                                + " may have ended before or after its first try; retry, and in a batch state the task's own ageMillis");
             } else if (item.dependsOnOutage()) {
                 refuseKey(
                         item,

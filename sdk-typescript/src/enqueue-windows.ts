@@ -1,7 +1,8 @@
-import { countDueElements, insertByDeadline } from "./deadline-order.js";
+import { insertByDeadline } from "./deadline-order.js";
 import type { Problem } from "./protocol.js";
 import { getTimeMillis, schedule } from "./time.js";
 
+/** Also for a try that timed out, or had another retryable problem. */
 const PERMITS_PER_REFUSED_TASK = 0.5;
 /** A lasting overload then refuses one try in eleven, from which the broker recognizes it. */
 const PERMITS_PER_ACCEPTED_TASK = 1.05;
@@ -9,11 +10,17 @@ const PERMITS_PER_ACCEPTED_TASK = 1.05;
 const FAST_PERMITS_PER_ACCEPTED_TASK = 1.5;
 const RECENT_REFUSAL_MILLIS = 500;
 const TICK_MILLIS = 50;
+/**
+ * A call stops waiting this long before its deadline, or after half of its timeout. The oldest calls go first, so under a
+ * lasting overload every call would otherwise be sent too late for its response.
+ */
+const RESPONSE_MILLIS = 500;
 const SAMPLE_INTERVAL = 64;
 
 /** One try of an enqueue. */
 export interface WindowCall {
   readonly taskCount: number;
+  readonly startMillis: number;
   readonly deadlineMillis: number;
   sendPermitted(): void;
   /** The call's deadline is near, and `refusal` is the broker's last one. */
@@ -28,6 +35,10 @@ export function isSampled(firstTaskKey: string): boolean {
   return (Math.imul(hash, 0x9e3779b9) >>> 16) % SAMPLE_INTERVAL === 0;
 }
 
+function computeWaitEndMillis({ startMillis, deadlineMillis }: WindowCall): number {
+  return deadlineMillis - Math.min(RESPONSE_MILLIS, (deadlineMillis - startMillis) / 2);
+}
+
 /**
  * Limits the enqueues in flight to a partition whose broker has refused some. The others wait here, oldest first, which
  * costs neither side any CPU. Each task needs a permit, and the responses return permits, so the broker alone decides the
@@ -40,6 +51,8 @@ export class EnqueueWindow {
   /** Those before `sentFirstTryCount` stay until the next tick, because each removal moves the whole array. */
   private readonly firstTries: WindowCall[] = [];
   private sentFirstTryCount = 0;
+  /** The next tick ends them, so that no call ends while it is submitted. */
+  private readonly lateCalls: WindowCall[] = [];
   private permitCount = 0;
   private lastRefusalMillis = getTimeMillis();
   /** A lower bound, because calls can be older than the window. */
@@ -71,12 +84,14 @@ export class EnqueueWindow {
     call.sendPermitted();
   }
 
-  /** `refusal` is present if the broker has answered OVERLOADED. */
-  recordResponse(taskCount: number, refusal?: Problem): void {
+  /** `problem` is absent if the try has succeeded. */
+  recordResponse(taskCount: number, problem?: Problem): void {
     this.inFlightCount = Math.max(0, this.inFlightCount - 1);
-    if (refusal) {
-      this.lastRefusal = refusal;
+    if (problem?.code === "OVERLOADED") {
+      this.lastRefusal = problem;
       this.lastRefusalMillis = getTimeMillis();
+    }
+    if (problem?.retryable) {
       this.permitCount += taskCount * PERMITS_PER_REFUSED_TASK;
     } else if (this.isOnePartition && this.hasRecentRefusal()) {
       this.permitCount += taskCount * PERMITS_PER_ACCEPTED_TASK;
@@ -88,7 +103,9 @@ export class EnqueueWindow {
 
   private sendWaitingCalls(): void {
     while (this.permitCount > 0 && this.hasWaitingCalls()) {
-      this.sendCall(this.retries.shift() ?? this.firstTries[this.sentFirstTryCount++]);
+      const call = this.retries.shift() ?? this.firstTries[this.sentFirstTryCount++];
+      if (computeWaitEndMillis(call) <= getTimeMillis()) this.lateCalls.push(call);
+      else this.sendCall(call);
     }
   }
 
@@ -103,14 +120,13 @@ export class EnqueueWindow {
     this.firstTries.splice(0, this.sentFirstTryCount);
     this.sentFirstTryCount = 0;
     const nextTickMillis = getTimeMillis() + TICK_MILLIS;
-    const firstLiveIndex = this.firstTries.findIndex((call) => call.deadlineMillis > nextTickMillis);
-    const expiredCalls = [
-      ...this.retries.splice(0, countDueElements(this.retries, nextTickMillis)),
-      ...this.firstTries.splice(0, firstLiveIndex < 0 ? this.firstTries.length : firstLiveIndex),
-    ];
+    const expiredCalls = [this.retries, this.firstTries].flatMap((calls) => {
+      const firstLiveIndex = calls.findIndex((call) => computeWaitEndMillis(call) > nextTickMillis);
+      return calls.splice(0, firstLiveIndex < 0 ? calls.length : firstLiveIndex);
+    });
     this.isOpen = this.hasWaitingCalls() || this.hasRecentRefusal();
     if (this.isOpen) schedule(TICK_MILLIS, () => this.runTick());
     else this.onClosed();
-    for (const call of expiredCalls) call.onExpired(this.lastRefusal);
+    for (const call of this.lateCalls.splice(0).concat(expiredCalls)) call.onExpired(this.lastRefusal);
   }
 }

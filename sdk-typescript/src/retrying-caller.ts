@@ -72,7 +72,7 @@ export class RetryingCaller {
         sendPermitted();
         return;
       }
-      const windowCall: WindowCall = { taskCount, deadlineMillis, sendPermitted, onExpired: fail };
+      const windowCall: WindowCall = { taskCount, startMillis, deadlineMillis, sendPermitted, onExpired: fail };
       // The repeat of a try in doubt is likely to be a cheap duplicate.
       if (mayBeApplied || (retryCount === 0 && isSampled(task.taskKey))) window.sendCall(windowCall);
       else window.submitCall(windowCall, retryCount > 0);
@@ -94,7 +94,7 @@ export class RetryingCaller {
       if (task && !(pipelinedCall && problem?.code === "PREDECESSOR_MISSING")) {
         const refusal = problem?.code === "OVERLOADED" ? problem : undefined;
         if (!window?.isOpen) window = this.findWindow(task) ?? (refusal && this.openWindow(task, refusal));
-        window?.recordResponse(taskCount, refusal);
+        window?.recordResponse(taskCount, problem);
       }
       if (!problem) {
         this.retryPolicy.recordSuccess();

@@ -152,6 +152,37 @@ test("an enqueue that waits for an overloaded broker until its timeout reports t
   assert.equal((await result)[0].reason.message, "OVERLOADED: scripted");
 });
 
+test("under a lasting overload, no enqueue is sent too late for its response", async (context) => {
+  const brokers = new ScriptedBrokers(createManualClock(context));
+  const producer = new Producer({ ...SETTINGS, callTimeoutMillis: 1_000 }, brokers.openLink);
+  const responsesByStep = [];
+  let acceptedCount = 0;
+  let confirmedCount = 0;
+  // The broker accepts a third of the load, and answers after 200 ms.
+  for (let step = 0; step < 500; step++) {
+    for (let count = 0; count < 30; count++) {
+      producer.enqueueTask("q", { taskKey: `${step}/${count}`, payload: "" }).then(
+        () => confirmedCount++,
+        () => {},
+      );
+    }
+    const stream = await brokers.advanceTime(20);
+    responsesByStep.push(
+      stream.requests
+        .splice(0)
+        .map(({ id }, index) =>
+          index < 10 ? { id, enqueueTask: {} } : { id, problem: createProblem("OVERLOADED", "") },
+        ),
+    );
+    const responses = responsesByStep[step - 10] ?? [];
+    acceptedCount += responses.filter((response) => response.enqueueTask).length;
+    stream.deliver({ responses });
+  }
+  await brokers.advanceTime();
+  assert.ok(acceptedCount > 4_500, `acceptedCount=${acceptedCount}`);
+  assert.ok(confirmedCount > 0.98 * acceptedCount, `confirmedCount=${confirmedCount}`);
+});
+
 test("the oldest enqueues are confirmed before their timeout after an outage", async (context) => {
   const { brokers, enqueueTask } = createProducer(context);
   let randomState = 1;

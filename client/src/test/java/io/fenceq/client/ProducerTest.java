@@ -109,6 +109,51 @@ class ProducerTest {
         assertTrue(refusedCount < acceptedCount / 5, "refusedCount=" + refusedCount);
     }
 
+    /** The broker accepts a third of the load, and answers after 200 ms. */
+    @Test
+    void sendsNoEnqueueTooLateForItsResponseUnderLastingOverload() {
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withCallTimeout(Duration.ofSeconds(1)));
+        List<CompletableFuture<EnqueueTaskResponse>> results = new ArrayList<>();
+        List<List<Request>> requestsByStep = new ArrayList<>();
+        int acceptedCount = 0;
+        for (int step = 0; step < 500; step++) {
+            for (int count = 0; count < 30; count++) results.add(enqueue("q", "task", "key" + results.size()));
+            environment.advance(20);
+            requestsByStep.add(getStream().takeRequests());
+            int capacity = 10;
+            for (Request request : step < 10 ? List.<Request>of() : requestsByStep.get(step - 10)) {
+                if (capacity-- <= 0) {
+                    getStream().refuse(request, ErrorCode.OVERLOADED);
+                } else {
+                    getStream().accept(request);
+                    acceptedCount++;
+                }
+            }
+        }
+
+        long confirmedCount = results.stream()
+                .filter(result -> result.isDone() && !result.isCompletedExceptionally())
+                .count();
+        assertTrue(acceptedCount > 4_500, "acceptedCount=" + acceptedCount);
+        assertTrue(confirmedCount > 0.98 * acceptedCount, "confirmedCount=" + confirmedCount);
+    }
+
+    @Test
+    void sendsFewerEnqueuesOnceTriesOfAnOverloadedQueueTimeOut() {
+        producer = ClientAssembly.createProducer(environment, OPTIONS.withCallTimeout(Duration.ofMillis(400)));
+        enqueue("q", "first", "first");
+        getStream().refuse(getStream().takeRequest(), ErrorCode.OVERLOADED);
+        int sentCount = 0;
+        for (int step = 0; step < 200; step++) {
+            for (int index = 0; index < 100; index++) enqueue("q", "task", step + "-" + index);
+            getStream().deliver(ServerFrame.newBuilder());
+            environment.advance(20);
+            sentCount += getStream().takeRequests().size();
+        }
+
+        assertTrue(sentCount < 50, "sentCount=" + sentCount);
+    }
+
     @Test
     void reportsTheBrokersRefusalForThrottledEnqueues() {
         producer = ClientAssembly.createProducer(environment, OPTIONS.withCallTimeout(Duration.ofMillis(400)));

@@ -1,6 +1,7 @@
 package io.fenceq.client.producer;
 
 import io.fenceq.client.connection.ClientEnvironment;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ final class EnqueueWindows {
     interface Call {
         int countTasks();
 
+        long getStartMillis();
+
         long getDeadlineMillis();
 
         void sendPermitted();
@@ -33,6 +36,7 @@ final class EnqueueWindows {
     /** {@code partition} is {@link RequestRouter#UNKNOWN_PARTITION} for all partitions of a queue without a hint. */
     record Destination(String queue, int partition) {}
 
+    /** Also for a try that timed out, or had another retryable problem. */
     private static final double PERMITS_PER_REFUSED_TASK = 0.5;
     /** A lasting overload then refuses one try in eleven, from which the broker recognizes it. */
     private static final double PERMITS_PER_ACCEPTED_TASK = 1.05;
@@ -41,6 +45,12 @@ final class EnqueueWindows {
 
     private static final long RECENT_REFUSAL_MILLIS = 500;
     private static final long TICK_MILLIS = 50;
+
+    /**
+     * A call stops waiting this long before its deadline, or after half of its timeout. The oldest calls go first, so under a
+     * lasting overload every call would otherwise be sent too late for its response.
+     */
+    private static final long RESPONSE_MILLIS = 500;
 
     private final ClientEnvironment environment;
     private final Map<Destination, Window> windowsByDestination = new HashMap<>();
@@ -80,12 +90,17 @@ final class EnqueueWindows {
         if (window != null) window.consumePermits(taskCount);
     }
 
-    /** {@code refusal} is null unless the broker has answered OVERLOADED. */
-    void recordResponse(Destination destination, int taskCount, @Nullable Problem refusal) {
-        Window window = refusal == null
-                ? windowsByDestination.get(destination)
-                : windowsByDestination.computeIfAbsent(destination, key -> new Window(key, refusal));
-        if (window != null) window.recordResponse(taskCount, refusal);
+    /** {@code problem} is null if the try has succeeded. */
+    void recordResponse(Destination destination, int taskCount, @Nullable Problem problem) {
+        Window window = problem != null && problem.getCode() == ErrorCode.OVERLOADED
+                ? windowsByDestination.computeIfAbsent(destination, key -> new Window(key, problem))
+                : windowsByDestination.get(destination);
+        if (window != null) window.recordResponse(taskCount, problem);
+    }
+
+    private static long computeWaitEndMillis(Call call) {
+        long deadlineMillis = call.getDeadlineMillis();
+        return deadlineMillis - Math.min(RESPONSE_MILLIS, (deadlineMillis - call.getStartMillis()) / 2);
     }
 
     private final class Window {
@@ -93,6 +108,9 @@ final class EnqueueWindows {
         final Queue<Call> retries = new PriorityQueue<>(Comparator.comparingLong(Call::getDeadlineMillis));
 
         private final Destination destination;
+        /** The next tick ends them, so that no call ends while it is submitted. */
+        private List<Call> lateCalls = new ArrayList<>();
+
         private double permitCount;
         private Problem lastRefusal;
         private long lastRefusalMillis;
@@ -105,11 +123,13 @@ final class EnqueueWindows {
             environment.schedule(TICK_MILLIS, this::runTick);
         }
 
-        void recordResponse(int taskCount, @Nullable Problem refusal) {
+        void recordResponse(int taskCount, @Nullable Problem problem) {
             inFlightCount = Math.max(0, inFlightCount - 1);
-            if (refusal != null) {
-                lastRefusal = refusal;
+            if (problem != null && problem.getCode() == ErrorCode.OVERLOADED) {
+                lastRefusal = problem;
                 lastRefusalMillis = environment.getTimeMillis();
+            }
+            if (problem != null && problem.getRetryable()) {
                 permitCount += taskCount * PERMITS_PER_REFUSED_TASK;
             } else if (hasRecentRefusal() && destination.partition() != RequestRouter.UNKNOWN_PARTITION) {
                 permitCount += taskCount * PERMITS_PER_ACCEPTED_TASK;
@@ -127,8 +147,12 @@ final class EnqueueWindows {
         void sendWaitingCalls() {
             while (permitCount > 0 && hasWaitingCalls()) {
                 Call call = retries.isEmpty() ? firstTries.remove() : retries.remove();
-                consumePermits(call.countTasks());
-                call.sendPermitted();
+                if (computeWaitEndMillis(call) <= environment.getTimeMillis()) {
+                    lateCalls.add(call);
+                } else {
+                    consumePermits(call.countTasks());
+                    call.sendPermitted();
+                }
             }
         }
 
@@ -144,10 +168,11 @@ final class EnqueueWindows {
             // Refusals can use up all permits, and then no response would return any.
             if (inFlightCount == 0) permitCount = Math.max(permitCount, 1);
             sendWaitingCalls();
-            List<Call> expiredCalls = new ArrayList<>();
+            List<Call> expiredCalls = lateCalls;
+            lateCalls = new ArrayList<>();
             long nextTickMillis = environment.getTimeMillis() + TICK_MILLIS;
             for (Queue<Call> calls : List.of(retries, firstTries)) {
-                while (!calls.isEmpty() && calls.element().getDeadlineMillis() <= nextTickMillis)
+                while (!calls.isEmpty() && computeWaitEndMillis(calls.element()) <= nextTickMillis)
                     expiredCalls.add(calls.remove());
             }
             if (hasWaitingCalls() || hasRecentRefusal()) environment.schedule(TICK_MILLIS, this::runTick);

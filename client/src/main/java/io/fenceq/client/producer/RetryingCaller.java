@@ -210,6 +210,11 @@ final class RetryingCaller {
         }
 
         @Override
+        public long getStartMillis() {
+            return startMillis;
+        }
+
+        @Override
         public long getDeadlineMillis() {
             return callDeadlineMillis;
         }
@@ -232,9 +237,8 @@ final class RetryingCaller {
         }
 
         void updateWindow(@Nullable Problem problem) {
-            Problem refusal = problem != null && problem.getCode() == ErrorCode.OVERLOADED ? problem : null;
-            if ((refusal != null || windows.isActive()) && isEnqueue())
-                windows.recordResponse(getDestination(), countTasks(), refusal);
+            if ((problem != null || windows.isActive()) && isEnqueue())
+                windows.recordResponse(getDestination(), countTasks(), problem);
         }
 
         private boolean isEnqueue() {

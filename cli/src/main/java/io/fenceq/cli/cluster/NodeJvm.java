@@ -47,7 +47,13 @@ public final class NodeJvm {
         for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
             if (option.startsWith("-XX:SharedArchiveFile=")) command.add(option);
         }
-        if (userOptions.stream().anyMatch(option -> option.matches("-XX:.Use.+GC"))) command.add("-XX:-UseParallelGC");
+        if (userOptions.stream().anyMatch(option -> option.matches("-XX:.Use.+GC"))) {
+            command.add("-XX:-UseParallelGC");
+        } else {
+            // With adaptive sizing, each longer pause would shrink the young generation, until collections take all
+            // CPU.
+            command.removeIf(option -> option.startsWith("-XX:MaxGCPauseMillis="));
+        }
         command.add("-XX:ParallelGCThreads=" + Math.min(MAX_COLLECTOR_THREADS, Math.max(2, coreCount / 3)));
         if (!reservesHeap) command.addAll(List.of("-XX:-AlwaysPreTouch", "-XX:+UseAdaptiveSizePolicy"));
         if (reservesHeap && System.getProperty("os.name").equals("Linux")) command.add("-XX:+UseTransparentHugePages");

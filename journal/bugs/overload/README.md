@@ -34,3 +34,5 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [Abandoned waits got other callers refused](abandoned-waits.md)
 - [Waiting polls could get completions refused](polls-refuse-completions.md)
 - [A machine's return delayed tasks for longer than its failure](return-worse-than-failure.md)
+- [A local broker stayed at a tenth of its capacity after an overload](young-generation-shrinks.md)
+- [Under overload, the SDKs sent each enqueue just before its deadline](enqueues-sent-too-late.md)

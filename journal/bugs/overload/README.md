@@ -16,6 +16,7 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [Admission control refused a load that fitted, after a store outage](refusals-outlast-store-outage.md)
 - [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)
 - [Callers without a token exhausted a broker's heap](client-port-memory.md)
+- [Each read of an ordering key visited all combined tasks of its shard](scans-visit-all-combined-tasks.md)
 - [Listing one leased task rewrote all leases of its queue](listing-splits-all-combined-rows.md)
 - [Listings of a failed replica set stopped the timers of healthy shards](operation-memory-per-group.md)
 - [One stalled shard got other shards' completions refused](stalled-shard-fills-receipt-limit.md)
@@ -29,6 +30,7 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [Starved CPUs: a drained leader, low throughput, and no progress](starved-cpus.md)
 - [The first use of 1,000 shared limits stopped the cluster](shared-limits-count-every-shard.md)
 - [Rare polls got no task under a new shared limit](rare-polls-of-shared-limit.md)
+- [The successors of leased ordering keys exhausted the heap](successors-of-leased-keys-exhaust-heap.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Waiting feed readers exhausted the heap](feed-readers-exhaust-heap.md)
 - [Abandoned waits got other callers refused](abandoned-waits.md)

@@ -8,6 +8,7 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.store.ReadOperation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,38 @@ class BacklogTest {
                 .count();
         // Minimal pages, of 4 rows, would take 200 reads.
         assertTrue(pageCount > 0 && pageCount < 50, "pageCount=" + pageCount);
+    }
+
+    /** Each lease keeps its ordering key in memory, with a minimal page of successors that no budget limits. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsNoRecordCopiesOfSuccessorsFarBeyondTheIndexBudget(boolean isRestarted) {
+        var smallIndexBroker = new SingleBroker(createOptions(/* cacheBytes= */ 4 << 10));
+        smallIndexBroker.createQueue("charges", "lease_millis: 3600000");
+        int keyCount = 400;
+        List<LeasedTask> tasks = new ArrayList<>();
+        for (int index = 0; index < keyCount; index++) {
+            smallIndexBroker.enqueueTasks("charges", "account-" + index, "charge-" + index);
+            tasks.add(smallIndexBroker.leaseTask("charge-" + index));
+        }
+        for (int index = 0; index < keyCount; index++)
+            smallIndexBroker.enqueueTasks("charges", "account-" + index, "refund-" + index, "payout-" + index);
+        smallIndexBroker.advanceMillis(2 * CombinedTasks.MAX_WAIT_MILLIS);
+        if (isRestarted) smallIndexBroker.restart();
+        List<String> receipts = tasks.stream()
+                .map(task -> smallIndexBroker
+                        .call("extend_lease {receipt: '" + task.getReceipt() + "'}")
+                        .getExtendLease()
+                        .getReceipt())
+                .toList();
+        smallIndexBroker.takeReads();
+
+        for (String receipt : receipts) smallIndexBroker.call("complete_task {receipt: '" + receipt + "'}");
+
+        // The successors' budget is 100 entries, and three times as many may have a copy: those of 150 keys.
+        long readCount = countPointReads(smallIndexBroker.takeReads(), RowKeys.TASK);
+        assertTrue(readCount >= keyCount - 150, "readCount=" + readCount);
+        assertEquals(2 * keyCount, smallIndexBroker.drainTasks().size());
     }
 
     private static BrokerOptions createOptions(long cacheBytes) {

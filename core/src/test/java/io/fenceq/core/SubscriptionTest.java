@@ -1,10 +1,10 @@
 package io.fenceq.core;
 
+import static io.fenceq.core.Allocations.measureAllocatedBytes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.sun.management.ThreadMXBean;
 import io.fenceq.core.access.Principal;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
@@ -15,7 +15,6 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.Subscription;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -127,13 +126,6 @@ class SubscriptionTest {
             assertEquals(enqueuedCount, handOutCount);
             workers.forEach(Worker::completeTasks);
         }
-    }
-
-    private static long measureAllocatedBytes(Runnable action) {
-        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long startBytes = threads.getCurrentThreadAllocatedBytes();
-        action.run();
-        return threads.getCurrentThreadAllocatedBytes() - startBytes;
     }
 
     /** Subscribes to "tenant.*", and to a prefix of its own. */

@@ -39,6 +39,10 @@ public record IndexEntry(
         return a.dueMillis == b.dueMillis ? Long.compare(a.taskId, b.taskId) : Long.compare(a.dueMillis, b.dueMillis);
     }
 
+    public IndexEntry withoutRecordCopy() {
+        return new IndexEntry(taskRow, taskId, bodyBytes, recordKibibytes, dueMillis, readyMillis, ByteString.EMPTY);
+    }
+
     public void writeTo(FieldWriter output) {
         taskRow.writeRowKey(output, TaskPointer.TASK_ROW_FIELD_NUMBER, RowKeys.TASK);
         output.writeVarint(TaskPointer.TASK_ID_FIELD_NUMBER, taskId);

@@ -111,6 +111,7 @@ public final class TaskDeadlines implements Preloadable {
         KeyRow key = task.findKeyRow();
         if (key != null && key.isLoaded()) {
             task.leasedKey = key;
+            key.chargeSuccessorsToIndexBudget();
             storage.rows.pin(key);
         }
         task.leaseWeight = 1 + task.getRecordKibibytes() + task.getLeasedBodyKibibytes();

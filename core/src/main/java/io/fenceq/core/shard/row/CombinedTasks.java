@@ -11,20 +11,15 @@ import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
-import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.CombinedTask;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +106,7 @@ public final class CombinedTasks implements Preloadable {
     /** Keeps a task of an earlier tenure combined. Its ordering key is in memory. The caller adds it to its indexes next. */
     public void adoptTask(TaskRow task, Row partition) {
         pinTask(task, partition);
+        if (task.writeSequence != storage.tenure.getOpenSequence()) slots.copyState(task);
         if (task.getState() == TaskState.LEASED) slots.setDeadlineNanos(task.combinedSlot, TaskSlots.NO_DEADLINE);
         else reserveMemory(task);
     }
@@ -130,39 +126,12 @@ public final class CombinedTasks implements Preloadable {
      * @return the key of the first such row whose task stays combined, or null
      */
     public byte @Nullable [] splitRange(byte[] fromKey, byte[] toKey, int maxCount) {
-        byte table = fromKey[0];
-        boolean hasStateRows = table >= RowKeys.STATE_INDEX && table <= RowKeys.getStateTable(TaskState.DELAYED);
-        boolean hasRankRows = table == RowKeys.FAIR_READY || table == RowKeys.INHERITING_READY;
-        Function<TaskRow, byte @Nullable []> toIndexKey;
-        if (hasStateRows) toIndexKey = TaskRow::getStateKey;
-        else if (hasRankRows) toIndexKey = TaskRow::getRankKey;
-        else if (table == RowKeys.SUCCESSOR) toIndexKey = TaskRow::getSuccessorKey;
-        else if (table == RowKeys.TIMER) toIndexKey = TaskRow::getTimerKey;
-        else return null;
-        boolean includesLeases = hasStateRows && toKey[0] >= RowKeys.getStateTable(TaskState.LEASED);
-        long queueId = hasStateRows || hasRankRows ? findCommonQueueId(fromKey, toKey) : 0;
-        NavigableMap<byte[], TaskRow> tasksByKey = new TreeMap<>(Arrays::compareUnsigned);
-        for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
-            if (queueId == 0 ? slots.getQueueId(slot) == 0 : slots.getQueueId(slot) != queueId) continue;
-            if (!includesLeases && slots.getDeadlineNanos(slot) == TaskSlots.NO_DEADLINE) continue;
-            TaskRow task = slots.getTask(slot);
-            byte[] key = toIndexKey.apply(task);
-            if (key == null || Arrays.compareUnsigned(key, fromKey) < 0 || Arrays.compareUnsigned(key, toKey) >= 0)
-                continue;
-            tasksByKey.put(key, task);
-            if (tasksByKey.size() - 1 > maxCount) tasksByKey.pollLastEntry();
-        }
+        NavigableMap<byte[], TaskRow> tasksByKey =
+                CombinedTaskScan.findFirstTasks(slots, fromKey, toKey, maxCount + 1L);
         byte[] unsplitKey =
                 tasksByKey.size() > maxCount ? tasksByKey.pollLastEntry().getKey() : null;
         tasksByKey.values().forEach(this::splitTask);
         return unsplitKey;
-    }
-
-    /** Returns 0 unless both keys begin with the same table and queue ID. */
-    private static long findCommonQueueId(byte[] fromKey, byte[] toKey) {
-        return Arrays.mismatch(fromKey, toKey) > Long.BYTES
-                ? ByteBuffer.wrap(fromKey).getLong(1)
-                : 0;
     }
 
     /**
@@ -234,6 +203,7 @@ public final class CombinedTasks implements Preloadable {
      * in memory until the store has the task's index rows.
      */
     void recordChange(TaskRow task) {
+        slots.invalidateState(task.combinedSlot);
         storage.tenure.requestCommit(task.hasBodyRow() ? 0 : task.record.bodyBytes);
         requireNonNull(task.combinedPartition).markChanged();
         if (task.combinedKey != null) task.combinedKey.markChanged();
@@ -244,7 +214,8 @@ public final class CombinedTasks implements Preloadable {
         boolean isRetained = !isClosed
                 && task.record.bodyId == 0
                 && (task.getState() == TaskState.LEASED ? tryRetainLease(task) : tryRetainUnleasedTask(task));
-        if (!isRetained) removeTask(task);
+        if (isRetained) slots.copyState(task);
+        else removeTask(task);
         return isRetained;
     }
 

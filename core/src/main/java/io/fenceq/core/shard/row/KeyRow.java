@@ -119,6 +119,11 @@ public final class KeyRow extends DigestRow {
         return successorPriorities == null ? 0 : successorPriorities.getMaxPriority();
     }
 
+    /** Call before a lasting pin, because the cache's budget does not count a pinned row. */
+    public void chargeSuccessorsToIndexBudget() {
+        if (!firstSuccessors.isEmpty()) getSuccessors();
+    }
+
     public PagedIndex getSuccessors() {
         if (successors == null) {
             successors = new PagedIndex(
@@ -234,7 +239,9 @@ public final class KeyRow extends DigestRow {
 
     @Override
     public int estimateBytes() {
-        return successors == null ? OVERHEAD_BYTES : 2 * OVERHEAD_BYTES;
+        return successors == null
+                ? OVERHEAD_BYTES + firstSuccessors.size() * RecordCopies.MAX_COPY_BYTES
+                : 2 * OVERHEAD_BYTES;
     }
 
     /** The keys of a backlog would replace all other cached rows, and every young collection would copy them. */

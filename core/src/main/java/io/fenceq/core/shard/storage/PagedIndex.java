@@ -27,7 +27,8 @@ public final class PagedIndex implements Preloadable {
 
     /**
      * The number of entries that a set of indexes may hold, beyond a minimal page each. Backlogs without workers never
-     * release theirs, so indexes that are being consumed may overdraw it by as much again.
+     * release theirs, so indexes that are being consumed may overdraw it by as much again. Minimal pages can overdraw
+     * it further, and from twice its size on they keep no record copies, which are most of an entry's memory.
      */
     public static final class Budget {
         private final long maxEntries;
@@ -103,8 +104,7 @@ public final class PagedIndex implements Preloadable {
     public void restoreFirstEntries(List<IndexEntry> entries) {
         if (entries.isEmpty()) return;
         if (load != null) load.isVoid = true;
-        entries.forEach(window::add);
-        budget.remainingEntries -= entries.size();
+        entries.forEach(this::addToWindow);
         if (!isComplete()) cursor = getPositionAfter(window.getLast());
     }
 
@@ -159,7 +159,7 @@ public final class PagedIndex implements Preloadable {
             if (!tryAddUnstoredEntry(entry)) recordUnpagedChange(entry, true);
             return false;
         }
-        if (window.add(entry)) budget.remainingEntries--;
+        addToWindow(entry);
         if (window.size() > 2 * getMaxPageRows()) {
             cursor = window.removeLast();
             if (!tryAddUnstoredEntry(cursor)) hasUnpagedRows = true;
@@ -222,7 +222,12 @@ public final class PagedIndex implements Preloadable {
     }
 
     private void moveUnstoredEntry() {
-        if (window.add(requireNonNull(unstoredEntries).removeFirst())) budget.remainingEntries--;
+        addToWindow(requireNonNull(unstoredEntries).removeFirst());
+    }
+
+    private void addToWindow(IndexEntry entry) {
+        boolean keepsCopy = budget.remainingEntries > -2 * budget.maxEntries;
+        if (window.add(keepsCopy ? entry : entry.withoutRecordCopy())) budget.remainingEntries--;
     }
 
     /** Advances the cursor without a read, if no index row follows it. */
@@ -289,7 +294,7 @@ public final class PagedIndex implements Preloadable {
             hasUnpagedRows |= isPresentByEntry.tailMap(cursor).containsValue(true);
         }
         isPresentByEntry.headMap(cursor).forEach((entry, isPresent) -> {
-            if (isPresent && window.add(entry)) budget.remainingEntries--;
+            if (isPresent) addToWindow(entry);
         });
         while (IndexEntry.comparePositions(peekUnstoredEntry(), cursor) < 0) moveUnstoredEntry();
     }

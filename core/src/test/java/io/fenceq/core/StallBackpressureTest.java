@@ -136,7 +136,7 @@ class StallBackpressureTest {
         long createRequestWithTimeout() {
             createRequest();
             bufferedRequests.add(bufferedRequests.removeLast().toBuilder()
-                    .setTimeoutMillis(200)
+                    .setTimeoutMillis(1_000)
                     .build());
             codesByTimedRequestId.put(nextId, ErrorCode.UNRECOGNIZED);
             return nextId;

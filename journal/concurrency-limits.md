@@ -62,6 +62,13 @@ A completion is answered before its permit has reached another partition, so the
 | The ledger recounts all holders for each empty poll | Three commits and a report of each holder per round, exactly while the limit is saturated. |
 | A completion is answered only after the ledger has its permit | Completions would depend on the ledger's shard, and a shard could no longer keep a permit for its next task. |
 
+Two more were tried in the simulation, with a limit of 1, 6 partitions and 60 polls, of which 5, 5 and 1 were empty with commits delayed by 0, 5 and 50 ms.
+
+| Option | Result |
+|---|---|
+| A partition without a ready task releases its permit at once | The same counts. |
+| A refused holder keeps its credit and asks again every 5 ms, as it does while the ledger counts | No poll was empty. But polls of a limit that was really full then failed instead of being empty, and a queue with a busy worker lost its share: 5 tests failed. |
+
 `LeaseLimitScenarioTest.pollWithoutAWaitGetsThePermitOfAFinishedTaskInAnotherPartition` is the expected failure.
 
 ## Workers that are rarely free

@@ -48,3 +48,4 @@ Backups, restores, and the replay that follows. The [journal](../../README.md) l
 - [Planned operations gave a follower a gap](gap-from-lost-hold.md)
 - [Referrals between split groups raised epochs faster than the clock](split-referrals-outrun-clock.md)
 - [The backup of a reloaded dump had the time of the server's start](backup-time-of-reloaded-dump.md)
+- [The documented order of an upgrade ended every standby](upgrade-order-ends-standbys.md)

@@ -22,3 +22,4 @@ Cluster identity, broker membership, and slow or broken links. The [journal](../
 - [Store addresses of two clusters](addresses-of-two-clusters.md)
 - [Three procedures of the Helm chart failed as written](helm-procedures.md)
 - [Two running brokers with one name replaced each other](two-brokers-with-one-name.md)
+- [An emptied replica set could not be removed without its nodes (partly open)](emptied-set-without-nodes.md)

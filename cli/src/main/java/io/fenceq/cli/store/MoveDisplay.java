@@ -88,6 +88,12 @@ public final class MoveDisplay implements Rebalancer.Host, AutoCloseable {
     }
 
     @Override
+    public void onUnreachableSet(int setIndex) {
+        System.out.println("Replica set " + setIndex + " has no shards and does not answer, so it is removed without"
+                + " its nodes. A `backup follow` that has not read its last commits will report a gap.");
+    }
+
+    @Override
     public void close() {
         threads.shutdownNow();
     }

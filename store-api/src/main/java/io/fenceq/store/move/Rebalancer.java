@@ -57,6 +57,9 @@ public final class Rebalancer {
 
         /** Runs once if the removal of a set has to wait for a continuous backup. */
         default void onWaitingForBackup(int setIndex) {}
+
+        /** Runs before a set without shards is removed although it does not answer. */
+        default void onUnreachableSet(int setIndex) {}
     }
 
     private final SlotStore store;
@@ -105,18 +108,49 @@ public final class Rebalancer {
                 .filter(set -> removedIndexes.contains(set.index()))
                 .map(ReplicaSetEntry::id)
                 .collect(Collectors.toSet());
+        Set<Long> unreachableIds = findUnreachableEmptySets(previous, removedIds);
         StoreLayout layout = LayoutRow.updateLayout(store, current -> {
             checkNotRecovering(current);
             StoreLayout changed = current.withMoverId(moverId);
             for (NewReplicaSet set : addedSets) changed = set.addTo(changed);
             for (ReplicaSetEntry set : current.sets()) {
-                if (removedIds.contains(set.id())) changed = changed.withSet(set.withLeaving(true));
+                if (unreachableIds.contains(set.id()) && isEmpty(current, set))
+                    changed = removeEmptySet(changed, set.index());
+                else if (removedIds.contains(set.id())) changed = changed.withSet(set.withLeaving(true));
             }
             return changed;
         });
         LayoutRow.writeCopies(store, layout);
         boolean isPlanOutdated = !listRemainingSets(layout).equals(listRemainingSets(previous));
         return isPlanOutdated ? runMoves(layout, move -> !mover.cancelMove(move)) : layout;
+    }
+
+    /** Such a set holds nothing but commits that a follower may not have read, which then reports a gap. */
+    private Set<Long> findUnreachableEmptySets(StoreLayout layout, Set<Long> setIds) throws InterruptedException {
+        Set<Long> unreachableIds = new HashSet<>();
+        for (ReplicaSetEntry set : layout.sets()) {
+            if (!setIds.contains(set.id()) || !isEmpty(layout, set)) continue;
+            try {
+                var unused = store.readLease(LayoutRow.getLocation(layout, set.index()));
+            } catch (IOException timeout) {
+                host.onUnreachableSet(set.index());
+                unreachableIds.add(set.id());
+            }
+        }
+        return unreachableIds;
+    }
+
+    /** The target of a planned move can have the shard already, or get it from a stalled command. */
+    private static boolean isEmpty(StoreLayout layout, ReplicaSetEntry set) {
+        return layout.countShards(set.index()) == 0 && layout.countMoves(set.index(), ShardMove::target) == 0;
+    }
+
+    /** A move whose target has been published stays in the layout only until its source is dropped. */
+    private static StoreLayout removeEmptySet(StoreLayout layout, int setIndex) {
+        return layout.withMoves(layout.moves().stream()
+                        .filter(move -> layout.getSetIndex(move.source().group()) != setIndex)
+                        .toList())
+                .withoutSet(setIndex);
     }
 
     private static void checkNotRecovering(StoreLayout layout) throws IOException {

@@ -1,9 +1,11 @@
 package io.fenceq.store.testing;
 
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,6 +17,7 @@ import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.ShardMove;
+import io.fenceq.store.SlotStore;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.memory.InMemoryShardStream;
@@ -28,6 +31,8 @@ import io.fenceq.store.stream.ImportProgress;
 import io.fenceq.store.stream.ShardImporter;
 import io.fenceq.store.stream.ShardStream;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -121,6 +126,70 @@ final class RebalancerTest implements Rebalancer.Host {
 
         assertEquals(SET_COUNT - 1, changeSets(Set.of(), Set.of(1)).sets().size());
         assertEquals(0, remainingSleepCount.get());
+    }
+
+    @Test
+    void removesAnEmptiedSetWhoseNodesAreGone() throws Exception {
+        onSleep = () -> {
+            if (store.getLayout().countShards(1) == 0) throw new IllegalStateException("the command was killed");
+        };
+        assertThrows(IllegalStateException.class, () -> changeSets(Set.of(), Set.of(1)));
+        onSleep = () -> {};
+
+        StoreLayout layout = new Rebalancer(createMoverWithoutGroup(1), this).changeSets(List.of(), Set.of(1));
+
+        assertNull(layout.findSet(1));
+        assertEquals(layout, LayoutRow.findCopy(store, 2));
+    }
+
+    @Test
+    void keepsASetWithShardsWhoseNodesDoNotAnswer() throws Exception {
+        var rebalancer = new Rebalancer(createMoverWithoutGroup(1), this);
+
+        assertThrows(IOException.class, () -> rebalancer.changeSets(List.of(), Set.of(1)));
+
+        assertEquals(32, LayoutRow.readLayout(store).countShards(1));
+    }
+
+    @Test
+    void knownIssueRemovesASetWhoseNodesAreGoneBeforeItsFirstMoveHasEnded() throws Exception {
+        changeSets(Set.of(), Set.of(1));
+        store.setInterceptor(() -> {
+            if (plans.size() > 1) throw new IOException("the command was killed");
+        });
+        assertThrows(IOException.class, () -> changeSets(Set.of(1), Set.of()));
+        store.setInterceptor(() -> {});
+        var rebalancer = new Rebalancer(createMoverWithoutGroup(1), this);
+
+        KnownIssue.expectFailure(
+                "does not answer", () -> assertDoesNotThrow(() -> rebalancer.changeSets(List.of(), Set.of(1))));
+    }
+
+    /** The follower has stopped before the addition, so it has no hold in the added set. */
+    @Test
+    void knownIssueRemovesASetOnlyAfterABackupThatHasNotReachedIt() throws Exception {
+        long readerId = ShardStream.createBackupReaderId(1);
+        changeSets(Set.of(), Set.of(1));
+        store.retainCommits(readerId, 0, store.readEndPosition(0).index());
+        changeSets(Set.of(1), Set.of());
+        var remainingSleepCount = new AtomicInteger(1_000);
+        onSleep = () -> {
+            if (remainingSleepCount.decrementAndGet() == 0) store.retainCommits(readerId, 0, ShardStream.END_OF_LOG);
+        };
+
+        changeSets(Set.of(), Set.of(1));
+
+        KnownIssue.expectFailure("has not waited", () -> assertTrue(remainingSleepCount.get() <= 0, "has not waited"));
+    }
+
+    @Test
+    void knownIssueRecoversAStoreThatHasLostAllNodesOfASet() {
+        SlotStore remainingSets = createMoverWithoutGroup(1).store();
+
+        KnownIssue.expectFailure(
+                "does not answer",
+                () -> assertDoesNotThrow(
+                        () -> RecoveryLease.acquireLease(remainingSets, 1, List.of(), duration -> {})));
     }
 
     @Test
@@ -344,6 +413,19 @@ final class RebalancerTest implements Rebalancer.Host {
 
     private ShardMover createMover() {
         return new ShardMover(store, store, () -> random.nextLong(2, Long.MAX_VALUE));
+    }
+
+    /** Each write to {@code lostGroup} fails as after its timeout. Reads follow the write of a probe. */
+    private ShardMover createMoverWithoutGroup(int lostGroup) {
+        InvocationHandler handler = (proxy, method, arguments) -> {
+            if (method.isDefault()) return InvocationHandler.invokeDefault(proxy, method, arguments);
+            if (method.getName().equals("write") && arguments[0].equals(lostGroup))
+                throw new IOException("group " + lostGroup + " does not answer");
+            return method.invoke(store, arguments);
+        };
+        var remainingGroups = (SlotStore)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {SlotStore.class}, handler);
+        return new ShardMover(remainingGroups, store, () -> random.nextLong(2, Long.MAX_VALUE));
     }
 
     private void writeShard(int shard) {

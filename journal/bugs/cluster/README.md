@@ -23,3 +23,4 @@ Cluster identity, broker membership, and slow or broken links. The [journal](../
 - [Three procedures of the Helm chart failed as written](helm-procedures.md)
 - [Two running brokers with one name replaced each other](two-brokers-with-one-name.md)
 - [An emptied replica set could not be removed without its nodes (partly open)](emptied-set-without-nodes.md)
+- [Helm procedures left the store's rolling update stuck (partly open)](helm-store-port-and-rollback.md)

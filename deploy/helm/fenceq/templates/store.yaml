@@ -13,6 +13,11 @@
 {{- if or (not (has $storage.size $sizes)) (ne $storage.className ($claim.storageClassName | default "")) -}}
 {{- fail (printf "store.storage cannot change from size=%s and className=%q while the StatefulSet %s exists; set these values, or see \"Grow the volumes\" in docs/kubernetes.md" (first $sizes) ($claim.storageClassName | default "") $existing.metadata.name) -}}
 {{- end -}}
+{{- /* No peer would reach the first pod on another port, so the rolling update would end there. */ -}}
+{{- $port := (first (first $existing.spec.template.spec.containers).ports).containerPort | int -}}
+{{- if and (ne $port (int .Values.store.port)) (dig "status" "readyReplicas" 0 $existing) -}}
+{{- fail (printf "store.port cannot change from %d in a rolling update; see \"Change the store's port\" in docs/kubernetes.md" $port) -}}
+{{- end -}}
 {{- end -}}
 {{- if and (include "fenceq.initJobName" .) $existing (not (dig "status" "readyReplicas" 0 $existing)) }}
 # No store node is ready without the others, so a rolling update would end after one pod. This hook deletes the StatefulSet,

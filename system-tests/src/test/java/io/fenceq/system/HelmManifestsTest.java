@@ -103,6 +103,28 @@ class HelmManifestsTest {
     }
 
     @Test
+    void refusesAnotherStorePortWhileTheStoreServes() throws Exception {
+        startApiServer();
+        runHelm("install", "fenceq", KubernetesTools.CHART, "--create-namespace")
+                .assertSuccess("deployed");
+        runKubectl(
+                        "patch",
+                        "statefulset/fenceq-store",
+                        NAMESPACE_OPTION,
+                        "--subresource=status",
+                        "--patch={\"status\": {\"replicas\": 3, \"readyReplicas\": 3}}")
+                .assertSuccess("patched");
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART).assertSuccess("deployed");
+
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART, "--set=store.port=7600")
+                .assertFailure("store.port cannot change from 7500");
+
+        runKubectl("delete", "statefulset/fenceq-store", NAMESPACE_OPTION).assertSuccess("deleted");
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART, "--set=store.port=7600")
+                .assertSuccess("deployed");
+    }
+
+    @Test
     void repairReplacesAllStorePodsAndOtherStorageChangesNothing() throws Exception {
         startApiServer();
         String size = "--set=store.storage.size=1024Gi";

@@ -3,6 +3,7 @@
 Admission control, throttling and the limits on heap and disk. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
 - [A burst of unread streams exhausted a broker's heap](unread-stream-flood.md)
+- [A burst of waiting tasks hung a broker in full collections](waiting-tasks-pin-partitions.md)
 - [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)
 - [A backlog's fill delayed live queues](fill-delays-live-queues.md)
 - [A replay of known task keys was throttled like retries](replay-throttled-as-retries.md)
@@ -12,6 +13,7 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [A takeover loaded all combined rows at once](takeover-loads-all-combined-rows.md)
 - [A throughput collapse that remains](open-throughput-collapses.md)
 - [Admission control missed its limits on some seeds](admission-control-seeds.md)
+- [Reading the payloads of leased tasks exhausted the heap](payload-reads-exhaust-heap.md)
 - [Waiting feed readers excluded a large one for good](waiting-feed-readers-exclude-others.md)
 - [Admission control refused a load that fitted, after a store outage](refusals-outlast-store-outage.md)
 - [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)

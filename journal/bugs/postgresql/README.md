@@ -13,7 +13,9 @@ The store on PostgreSQL. The [journal](../../README.md) lists the design decisio
 - [A warning at connection time stopped a shard](postgres-connection-warning.md)
 - [An unwritable state directory hid a loss](unwritable-state-directory.md)
 - [Another session's open transaction slowed every commit](postgres-old-snapshot.md)
+- [Behind a pooler in session mode, brokers never found the promoted standby](pooler-hides-promotion.md)
 - [Brokers accepted a promoted asynchronous standby](promotion-with-unlisted-witness.md)
+- [Brokers never left a former primary that kept running](brokers-stay-at-former-primary.md)
 - [Statistics of an empty table stalled all queues](postgres-statistics-of-empty-table.md)
 - [The expiry sweep deleted a new task](expiry-sweep-deleted-new-row.md)
 - [The password file was ignored with several hosts](password-file-with-several-hosts.md)

@@ -140,6 +140,21 @@ class BacklogTest {
         assertEquals(2 * keyCount, smallIndexBroker.drainTasks().size());
     }
 
+    @Test
+    void keepsNoLargePayloadThatWasReadDuringItsLease() {
+        broker.createQueue("charges", "");
+        String payload = "x".repeat(CombinedTasks.MAX_BODY_BYTES + 1);
+        broker.call("enqueue_task {queue: 'charges' task_key: 'charge' payload: '" + payload + "'}");
+        broker.leaseTask("charge");
+
+        for (int count = 0; count < 2; count++) {
+            broker.takeReads();
+            var response = broker.call("get_task_payload {queue: 'charges' task_key: 'charge'}");
+            assertEquals(payload, response.getGetTaskPayload().getPayload().toStringUtf8());
+            assertEquals(1, countPointReads(broker.takeReads(), RowKeys.BODY));
+        }
+    }
+
     private static BrokerOptions createOptions(long cacheBytes) {
         return new BrokerOptions(
                 /* idBlockSize= */ 1024,

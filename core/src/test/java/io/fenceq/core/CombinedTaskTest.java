@@ -268,6 +268,21 @@ class CombinedTaskTest {
         }
 
         @Test
+        void pinsNoPartitionsBeyondTheirLimit() {
+            BrokerOptions options = BrokerOptions.getDefaults()
+                    .scaleLimits(64.0 / BrokerOptions.getDefaults().maxLeases());
+            broker = new SingleBroker(options);
+            for (int index = 0; index < 80; index++) {
+                broker.createQueue("q" + index, "");
+                broker.enqueueTasks("q" + index, "account-" + index, "charge");
+            }
+            int combinedCount = Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK);
+            assertTrue(
+                    combinedCount > 0 && combinedCount <= options.getMaxPartitions(), "combinedCount=" + combinedCount);
+            assertEquals(80, broker.drainTasks().size());
+        }
+
+        @Test
         void splitsWaitingTasksWhoseMemoryLeasesNeed() throws TextFormat.ParseException {
             broker = new SingleBroker(BrokerOptions.getDefaults()
                     .scaleLimits(64.0 / BrokerOptions.getDefaults().maxLeases()));

@@ -8,6 +8,7 @@ import com.google.common.net.InetAddresses;
 import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,9 +33,12 @@ public final class DatabaseUrl {
             Pattern.compile("jdbc:postgresql://" + HOST + "(," + HOST + ")*/[\\w.%$-]*");
     private static final Map<String, String> DEFAULT_PARAMETERS =
             Map.of("connectTimeout", "2", "socketTimeout", "10", "tcpKeepAlive", "true", "ApplicationName", "fenceq");
-    /** The detail of a server error can quote a row. Prepared statements transfer rows in binary. */
+    /**
+     * The driver would find the primary by the parameters of the login, which a pooler keeps beyond a promotion. The detail of
+     * a server error can quote a row. Prepared statements transfer rows in binary.
+     */
     private static final Map<String, String> FIXED_PARAMETERS =
-            Map.of("targetServerType", "primary", "logServerErrorDetail", "false", "prepareThreshold", "1");
+            Map.of("targetServerType", "any", "logServerErrorDetail", "false", "prepareThreshold", "1");
     /** The properties for which the driver accepts more than their choices, default value or fixed value suggest. */
     private static final Map<PGProperty, String> VALUE_PATTERNS = Map.of(
             PGProperty.SSL, "(true|false)?",
@@ -117,7 +121,8 @@ public final class DatabaseUrl {
 
     /**
      * Connects to the primary among the URL's hosts, and tries the last one that was the primary first. If {@code initializer}
-     * refuses that server, which may be a former primary, this call fails and the next one starts at the following host.
+     * refuses that server, which may be a former primary, this call fails and the next one starts at the following host. So it does after
+     * a connection to a primary whose commits wait for a missing standby, because that standby may have been promoted.
      */
     Connection openConnection(ConnectionInitializer initializer) throws SQLException {
         Properties properties = new Properties();
@@ -126,20 +131,23 @@ public final class DatabaseUrl {
         int firstIndex = lastPrimaryIndex;
         for (int offset = 0; offset < hostLocations.size(); offset++) {
             int index = (firstIndex + offset) % hostLocations.size();
+            int nextIndex = (index + 1) % hostLocations.size();
             Connection connection;
             try {
-                connection = new Driver().connect(hostLocations.get(index), properties);
+                connection = connectToPrimary(hostLocations.get(index), properties);
             } catch (SQLException e) {
                 failures.add(e);
                 continue;
             }
             try {
+                boolean canCommit = nextIndex == index || Standbys.hasQuorum(connection);
+                if (!canCommit) lastPrimaryIndex = nextIndex;
                 initializer.initializeConnection(connection);
-                lastPrimaryIndex = index;
+                if (canCommit) lastPrimaryIndex = index;
                 return connection;
             } catch (SQLException | RuntimeException e) {
                 Session.closeConnection(connection);
-                if (Schema.isRefusal(e)) lastPrimaryIndex = (index + 1) % hostLocations.size();
+                if (Schema.isRefusal(e)) lastPrimaryIndex = nextIndex;
                 throw e;
             }
         }
@@ -147,6 +155,19 @@ public final class DatabaseUrl {
                 .filter(failure -> !UNABLE_TO_CONNECT_STATE.equals(failure.getSQLState()))
                 .findFirst()
                 .orElse(failures.get(0));
+    }
+
+    private static Connection connectToPrimary(String hostLocation, Properties properties) throws SQLException {
+        Connection connection = new Driver().connect(hostLocation, properties);
+        try (Statement statement = connection.createStatement()) {
+            // A standby's transactions are read-only too.
+            if (Schema.queryLong(statement, "SELECT current_setting('transaction_read_only')::boolean::int") != 0)
+                throw new SQLException(hostLocation + " is a standby or read-only", UNABLE_TO_CONNECT_STATE);
+            return connection;
+        } catch (SQLException | RuntimeException e) {
+            Session.closeConnection(connection);
+            throw e;
+        }
     }
 
     /** Returns one URL per host. */

@@ -90,6 +90,12 @@ final class Standbys {
         return session.queryRow(READ_STATE, row -> row.getBoolean("has_quorum"));
     }
 
+    static boolean hasQuorum(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return Schema.queryLong(statement, "SELECT has_quorum::int FROM (" + READ_STATE + ") state") != 0;
+        }
+    }
+
     /** Stores the numbers of standbys in {@code fenceq.timeline}, which each of them replicates. */
     static State recordState(Session session) throws SQLException {
         return session.queryRow(

@@ -228,6 +228,34 @@ class DataLossDetectorTest {
         assertEquals(new WriteResult.Committed(3), store.write(createCommit(3, "after restart")));
     }
 
+    @Test
+    void findsPrimaryThatAPoolerReportsAsStandby() throws Exception {
+        var url = DatabaseUrl.parse(getUrl() + "&socketFactory=" + StaleParameterSocketFactory.class.getName());
+        assertEquals(primary.getPort(), readPortOfNextConnection(url));
+    }
+
+    @Test
+    void leavesRunningFormerPrimaryWhoseCommitsLackAStandby() throws Exception {
+        setSynchronousStandby("first");
+        var url = DatabaseUrl.parse(getUrl());
+        assertEquals(primary.getPort(), readPortOfNextConnection(url));
+        standby.promote();
+        standby.changeSetting("synchronous_standby_names", "");
+        primary.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_replication");
+
+        readPortOfNextConnection(url);
+
+        assertEquals(standby.getPort(), readPortOfNextConnection(url));
+        assertEquals(standby.getPort(), readPortOfNextConnection(url));
+    }
+
+    private static long readPortOfNextConnection(DatabaseUrl url) throws SQLException {
+        try (Connection connection = Session.openConfiguredConnection(url);
+                Statement statement = connection.createStatement()) {
+            return Schema.queryLong(statement, "SELECT inet_server_port()");
+        }
+    }
+
     /** As after a change of the primary's address, the former primary accepts no new session, and keeps its old ones. */
     @Test
     void readsNothingFromFormerPrimaryAfterCommitOnPromotedStandby() throws Exception {

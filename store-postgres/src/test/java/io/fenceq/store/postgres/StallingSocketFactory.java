@@ -5,13 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.Semaphore;
-import javax.net.SocketFactory;
 
 /** Blocks the thread that writes {@code statementText} until it is interrupted. The driver creates it by its name. */
-public final class StallingSocketFactory extends SocketFactory {
+public final class StallingSocketFactory extends UnconnectedSocketFactory {
     static final Semaphore STALLED_WRITES = new Semaphore(0);
 
     private final String statementText;
@@ -34,26 +32,6 @@ public final class StallingSocketFactory extends SocketFactory {
                 };
             }
         };
-    }
-
-    @Override
-    public Socket createSocket(String host, int port) {
-        throw new UnsupportedOperationException("the driver creates unconnected sockets");
-    }
-
-    @Override
-    public Socket createSocket(InetAddress host, int port) {
-        throw new UnsupportedOperationException("the driver creates unconnected sockets");
-    }
-
-    @Override
-    public Socket createSocket(String host, int port, InetAddress localHost, int localPort) {
-        throw new UnsupportedOperationException("the driver creates unconnected sockets");
-    }
-
-    @Override
-    public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort) {
-        throw new UnsupportedOperationException("the driver creates unconnected sockets");
     }
 
     private static void waitForInterrupt() throws IOException {

@@ -13,6 +13,8 @@ public final class BacklogDetector {
 
     /** Returns whether the new {@code task} of {@code partition} may well be leased within {@link CombinedTasks#MAX_WAIT_MILLIS}. */
     public static boolean expectsLease(QueuePartition partition, TaskRow task) {
+        // A combined task prevents the eviction of its partition.
+        if (partition.partitions.resources.partitionBudget.isExceeded()) return false;
         long firstReadyNanos = partition.readyTasks.getFirstReadyNanos();
         if (firstReadyNanos != ReadyTasks.UNKNOWN_READY_TIME
                 && ReadyTasks.computeAgeMillis(

@@ -75,6 +75,10 @@ final class PartitionBudget {
         cachedPartitions.remove(partition);
     }
 
+    boolean isExceeded() {
+        return partitions.size() > maxCount;
+    }
+
     private boolean isNearlyFull() {
         return partitions.size() > maxCount - maxCount / 4;
     }
@@ -91,8 +95,7 @@ final class PartitionBudget {
             QueuePartition partition = partitions.first();
             partitions.addAndMoveToLast(partition);
             boolean isProtected = additionCount - partition.additionNumber < maxCount / PROTECTED_FRACTION_DIVISOR;
-            if (partition.isIdle() || (partitions.size() > maxCount && !isProtected))
-                partition.partitions.evictIfUnused(partition);
+            if (partition.isIdle() || (isExceeded() && !isProtected)) partition.partitions.evictIfUnused(partition);
         }
     }
 }

@@ -49,6 +49,9 @@ public final class CombinedTasks implements Preloadable {
     /** The heap size of a waiting task with its ordering key and its index entry, without its texts and its body. */
     private static final int WAITING_TASK_BYTES = 1_000;
 
+    /** That of an ordering key's minimal page of successors, without record copies. */
+    private static final int SUCCESSOR_PAGE_BYTES = 1_200;
+
     /** The deadline of a task until its first commit decides whether it waits, and until the shard opens. */
     private static final long PENDING_DEADLINE = TaskSlots.NO_DEADLINE - 1;
 
@@ -277,7 +280,12 @@ public final class CombinedTasks implements Preloadable {
 
     /** A body that is not in memory yet can be read ahead. */
     private static int estimateBytes(TaskRow task) {
-        return WAITING_TASK_BYTES + task.countVariableBytes() + task.record.bodyBytes;
+        boolean pinsStoredSuccessors =
+                task.combinedKey != null && task.combinedKey.combinedTaskCount == 1 && task.record.isSuccessor;
+        return WAITING_TASK_BYTES
+                + (pinsStoredSuccessors ? SUCCESSOR_PAGE_BYTES : 0)
+                + task.countVariableBytes()
+                + task.record.bodyBytes;
     }
 
     private void reserveMemory(TaskRow task) {

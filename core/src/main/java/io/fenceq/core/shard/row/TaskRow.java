@@ -346,9 +346,17 @@ public final class TaskRow extends DigestRow {
         if (body == null && Arrays.equals(bodyKey, getPayloadKey())) {
             checkState(value != null, "missing body: shard=%s, taskId=%s", storage.getShardId(), record.taskId);
             body = value;
+            if (getState() == TaskState.LEASED) releaseBodyAfterCommit();
         }
         waiting.forEach(ReadWaiter::endWait);
         storage.rows.unpin(this);
+    }
+
+    /** A lease pins its row, so no budget would count the body after its readers have used it. */
+    private void releaseBodyAfterCommit() {
+        long taskId = record.taskId;
+        int attempt = record.attempt;
+        storage.tenure.afterCommit(() -> releaseBodyIfLeased(taskId, attempt));
     }
 
     private void setStoredRecord(TaskRecord value) {

@@ -1,0 +1,11 @@
+# Brokers never left a former primary that kept running
+
+**Found by** an independent tester (a model). 77 s after the promotion of the synchronous standby, all sessions were still at the former primary, where every commit timed out.
+
+**Cause.** A new connection began at the last accepted host, and only a refusal advanced that. A former primary has every commit, so it is not refused.
+
+**Fix.** After a connection to a primary whose commits wait for a missing standby, the next one begins at the following host. The checks for lost commits apply there as before.
+
+**Cost.** One more query per new connection, if the URL has several hosts.
+
+**Test.** `DataLossDetectorTest.leavesRunningFormerPrimaryWhoseCommitsLackAStandby`

@@ -10,6 +10,7 @@ The store on PostgreSQL. The [journal](../../README.md) lists the design decisio
 - [A disconnected broker blocked all starts](postgres-migration-lock.md)
 - [A role's statement timeout stopped the store](postgres-statement-timeout.md)
 - [A step of the database's clock disabled failover](postgres-clock-step.md)
+- [A synchronous standby was refused because its synchronous peer had failed first](failover-refused-after-peer-failed.md)
 - [A warning at connection time stopped a shard](postgres-connection-warning.md)
 - [An unwritable state directory hid a loss](unwritable-state-directory.md)
 - [Another session's open transaction slowed every commit](postgres-old-snapshot.md)

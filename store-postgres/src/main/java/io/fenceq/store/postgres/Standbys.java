@@ -38,13 +38,18 @@ final class Standbys {
 
     /**
      * The number of standbys only rises. One that has disconnected can return, and would replay a lower number while it catches
-     * up, as if it were one of the synchronous ones.
+     * up, as if it were one of the synchronous ones. The number of synchronous ones does not fall while no commit can be
+     * confirmed and all connected standbys are awaited, because those then have every confirmed commit.
      */
     private static final String RECORD_STATE = """
-            WITH state AS (%s), updated AS (
+            WITH state AS (%s), next AS (
+              SELECT s.standby_count, CASE WHEN s.has_quorum OR s.standby_count > s.synchronous_standby_count THEN s.synchronous_standby_count
+                ELSE greatest(t.synchronous_standby_count, s.synchronous_standby_count) END AS synchronous_standby_count
+              FROM state s, fenceq.timeline t
+            ), updated AS (
               UPDATE fenceq.timeline t
               SET standby_count = greatest(t.standby_count, s.standby_count), synchronous_standby_count = s.synchronous_standby_count
-              FROM state s
+              FROM next s
               WHERE (t.standby_count >= s.standby_count AND t.synchronous_standby_count = s.synchronous_standby_count) IS NOT TRUE
             )
             SELECT has_quorum, s.standby_count > 0 AND commits_without_standby,

@@ -409,6 +409,27 @@ class DataLossDetectorTest {
         }
     }
 
+    /** No commit is confirmed while the other standby is missing, so the promoted one has all. */
+    @Test
+    void acceptsSynchronousStandbyWhoseSynchronousPeerFailedFirst() throws Exception {
+        try (var other = new LocalPostgres()) {
+            other.startAsStandby(primary, "second");
+            primary.changeSetting("synchronous_standby_names", "FIRST 2 (\"first\", second)");
+            waitForRecord(2, 2);
+            store.write(createCommit(2, "confirmed"));
+            other.kill();
+            primary.waitUntilTrue("SELECT count(*) = 1 FROM pg_stat_replication");
+            waitForNextRecord();
+            waitUntilReplayed(standby);
+            store.close();
+            primary.kill();
+            standby.promote();
+            standby.changeSetting("synchronous_standby_names", "");
+
+            assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 3);
+        }
+    }
+
     /** The paused standby stands for the former connection of one that has restarted on another machine. */
     @Test
     void countsStandbyOnceWhileItsFormerConnectionRemains() throws Exception {

@@ -1,6 +1,5 @@
 package io.fenceq.core;
 
-import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -60,7 +59,17 @@ class SaturationTest {
         model.runSeconds(5);
         model.runSeconds(2);
 
-        expectFailure("expected a rate", () -> assertRateAtLeast(0.9 * load.tasksPerSecond, load.handOutCount, 2));
+        assertRateAtLeast(0.9 * load.tasksPerSecond, load.handOutCount, 2);
+    }
+
+    /** A task that waits for a slot or a key writes three rows, so the store carries a third of its rows as tasks. */
+    @ParameterizedTest(name = "slotCount={0}, keyCount={1}")
+    @CsvSource({"32, 0", "2000, 20"})
+    void keepsTheStoreBusyWithCompletionsWithFewSlotsOrKeys(int slotCount, int keyCount) {
+        Load load = startOverload(slotCount, 0, keyCount);
+        model.runSeconds(8);
+
+        assertRateAtLeast(0.9 * ROWS_PER_SECOND / 3, load.handOutCount, 8);
     }
 
     /** Runs the first 4 s of three times the capacity. */

@@ -13,6 +13,10 @@ final class Sample {
     long leaseCount;
     double lateLeaseCount;
 
+    // The late leases of partitions with a backlog, and the sum of the durations of their attempts.
+    long backlogLeaseCount;
+    long backlogAttemptNanos;
+
     // Sums of latencies.
     long regularNanos;
     long bulkNanos;

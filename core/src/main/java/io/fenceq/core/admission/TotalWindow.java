@@ -69,6 +69,10 @@ final class TotalWindow {
         return lateLeases.getShare() >= HIGH_LATE_SHARE;
     }
 
+    boolean exceedsLateTarget(double latencyNanos) {
+        return latencyNanos > getLateTargetNanos() + getStallDelayNanos();
+    }
+
     private double getLateTargetNanos() {
         return LATE_BASE_FACTOR * baseNanos + LATE_QUEUEING_NANOS;
     }
@@ -140,7 +144,7 @@ final class TotalWindow {
         // Late leases and their completions load the store without being in the window.
         boolean isNearlyIdle = sample.peakCost < currentMinSize / 4
                 && sample.peakBulkCost == 0
-                && 2 * sample.lateLeaseCount <= sample.leaseCount;
+                && 2 * Math.max(sample.lateLeaseCount, sample.backlogLeaseCount) <= sample.leaseCount;
         if ((isComparable && sample.getMeanNanos() < baseNanos) || isNearlyIdle)
             baseNanos += weight * (sample.getMeanNanos() - baseNanos);
         size = constrainToRange(costPerNano * getTargetNanos(), currentMinSize, maxSize);

@@ -81,6 +81,7 @@ public final class WorkScheduler {
     /** The waiting enqueues of the regular flows, in arrival order. */
     private final Set<Enqueue> regularEnqueues = new LinkedHashSet<>();
 
+    private final OldestEnqueues oldestEnqueues = new OldestEnqueues();
     private final FloodDetector floodDetector = new FloodDetector();
     private final BitSet floodedShards = new BitSet();
     private final Timers.Timer checkTimer;
@@ -214,7 +215,12 @@ public final class WorkScheduler {
         classifyFlow(flow);
         if (!flow.isBulk()) regularEnqueues.add(enqueue);
         else if (floodDetector.isFlooded()) floodedShards.set(enqueue.call.shard);
+        else if (isCatchingUp(flow)) oldestEnqueues.addEnqueue(flow, enqueue);
         scheduleFlow(flow);
+    }
+
+    private boolean isCatchingUp(EnqueueFlow flow) {
+        return flow.hasRefusals() && !flow.isBehindBacklog && !floodDetector.isFlooded();
     }
 
     /** Returns false in a general overload, whose throughput needs balanced owners. */
@@ -249,9 +255,14 @@ public final class WorkScheduler {
         return windows.withholdsBacklogs();
     }
 
-    /** Call it for every lease, with the duration of a recent attempt of its partition. See {@link LateLeases}. */
-    public void recordLease(@Nullable TaskState lateState, long attemptNanos) {
-        windows.recordLease(lateState, attemptNanos);
+    /**
+     * Call it for every lease. See {@link LateLeases} and {@link LeasePacing}.
+     *
+     * @param attemptNanos the duration of a recent attempt of its partition
+     * @param backlogCount the ready and waiting tasks of that partition, less the leased ones
+     */
+    public void recordLease(@Nullable TaskState lateState, long attemptNanos, long backlogCount) {
+        windows.recordLease(lateState, attemptNanos, backlogCount);
     }
 
     public void startHandOut(int bodyBytes) {
@@ -302,6 +313,8 @@ public final class WorkScheduler {
             if (arrivalOrderCredit > 0) {
                 long queueId = regularEnqueues.iterator().next().call.getFirstQueueId();
                 arrivalOrderCredit -= startFirstEnqueue(requireNonNull(enqueueFlowsByQueueId.get(queueId)));
+            } else if (oldestEnqueues.hasTurn()) {
+                arrivalOrderCredit += startFirstEnqueue(oldestEnqueues.takeTurn());
             } else {
                 arrivalOrderCredit += serveFlow(flowsByServedCost.remove());
             }
@@ -334,6 +347,7 @@ public final class WorkScheduler {
         virtualTime = flow.servedCost;
         long cost =
                 flow instanceof EnqueueFlow enqueues ? startFirstEnqueue(enqueues) : startHandOuts((HandOutFlow) flow);
+        if (flow instanceof EnqueueFlow enqueues && isCatchingUp(enqueues)) oldestEnqueues.recordFairTurn(cost);
         flow.servedCost += Math.max(1, cost) * (flow.isBulk() ? BULK_SHARE_DIVISOR : 1);
         flow.isScheduled = false;
         if (!flow.isEmpty()) scheduleFlow(flow);
@@ -383,13 +397,17 @@ public final class WorkScheduler {
         if (enqueue.isPartOfBatch()) waitingBatchCost -= enqueue.cost;
         if (flow.isBehindBacklog) waitingBacklogCost -= enqueue.cost;
         if (!flow.isBulk()) regularEnqueues.remove(enqueue);
+        oldestEnqueues.removeEnqueue(enqueue);
         return enqueue;
     }
 
     private void refuseExpiredEnqueues(EnqueueFlow flow) {
-        boolean hasStandingQueue = contendedCheckCount >= STANDING_QUEUE_CHECK_COUNT;
+        // Turns by age lengthen a round of fair turns, so the shortest limit would refuse even the queues that have
+        // caught up.
+        boolean waitsForOlderCalls = isOverloadLasting && !oldestEnqueues.isEmpty() && isCatchingUp(flow);
+        boolean hasStandingQueue = waitsForOlderCalls || contendedCheckCount >= STANDING_QUEUE_CHECK_COUNT;
         while (!flow.isEmpty()
-                && (flow.isFirstExpired(context.getNanos(), isOverloadLasting, hasStandingQueue)
+                && (flow.isFirstExpired(context.getNanos(), isOverloadLasting && !waitsForOlderCalls, hasStandingQueue)
                         || owner.isFirstAbandoned(flow))) {
             refuseEnqueue(flow, removeFirstEnqueue(flow));
         }

@@ -7,7 +7,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.protocol.v1.TaskState;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the work in progress, measures it, and compares it with the {@link TotalWindow} and the {@link BulkWindow}. */
+/** Counts the work in progress, measures it, and compares it with the {@link TotalWindow}, the {@link BulkWindow} and {@link LeasePacing}. */
 final class WorkWindows {
     private static final long SAMPLE_NANOS = 10 * MILLISECOND;
     private static final long MIN_STALL_NANOS = 50 * MILLISECOND;
@@ -28,6 +28,7 @@ final class WorkWindows {
     private final Context context;
     private final TotalWindow total;
     private final BulkWindow bulk = new BulkWindow();
+    private final LeasePacing pacing = new LeasePacing();
     private final BaseLatencyProbe probe;
     private int runningCost;
     private int runningBulkCost;
@@ -48,7 +49,8 @@ final class WorkWindows {
     }
 
     boolean hasCapacity() {
-        return runningCost < (probe.isWithholdingAll() ? total.getSize() / PROBE_DIVISOR : total.getSize());
+        double size = probe.isWithholdingAll() ? total.getSize() / PROBE_DIVISOR : total.getSize();
+        return runningCost < Math.min(size, pacing.getMaxSize());
     }
 
     boolean hasBulkCapacity() {
@@ -128,10 +130,14 @@ final class WorkWindows {
         if (isBulk) sample.bulkEnqueueCount++;
     }
 
-    void recordLease(@Nullable TaskState lateState, long attemptNanos) {
+    void recordLease(@Nullable TaskState lateState, long attemptNanos, long backlogCount) {
         sample.leaseCount++;
-        if (lateState != null)
-            sample.lateLeaseCount += LateLeases.computeWeight(lateState, attemptNanos, lastLatencyNanos);
+        if (lateState == null) return;
+        double weight = LateLeases.computeWeight(lateState, attemptNanos, lastLatencyNanos);
+        sample.lateLeaseCount += weight;
+        if (weight == 0 || backlogCount <= LeasePacing.MIN_BACKLOG) return;
+        sample.backlogLeaseCount++;
+        sample.backlogAttemptNanos += attemptNanos;
     }
 
     /** Call it before waiting work is started. */
@@ -143,6 +149,8 @@ final class WorkWindows {
         hasRegularWork = runningCost > runningBulkCost || nowNanos - lastRegularNanos < REGULAR_WORK_NANOS;
         boolean isFull = sample.peakCost >= MAX_BULK_SHARE * total.getSize();
         total.measureLateLeases(sample, nowNanos, hasWaitingWork);
+        boolean isSaturated = hasWaitingWork || total.exceedsLateTarget(sample.getMeanNanos());
+        pacing.addSample(sample, nowNanos, isSaturated, total.getBaseLatencyNanos() + total.getStallDelayNanos());
         total.measureStall(sample, nowNanos, hasWaitingWork);
         if (minStoreNanos > Math.max(SLOW_STORE_NANOS, total.getTargetNanos())) {
             // If queueing is the cause after all, the latency rises with the window, and a probe corrects the base.

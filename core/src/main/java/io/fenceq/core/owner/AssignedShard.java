@@ -211,7 +211,10 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
 
     @Override
     public void onTaskLeased(QueuePartition partition, @Nullable TaskState lateState) {
-        owner.admissionControl.getScheduler(id).recordLease(lateState, partition.lastAttemptNanos);
+        long backlogCount = partition.countTasks(TaskState.READY)
+                + partition.countTasks(TaskState.WAITING)
+                - partition.countTasks(TaskState.LEASED);
+        owner.admissionControl.getScheduler(id).recordLease(lateState, partition.lastAttemptNanos, backlogCount);
     }
 
     @Override

@@ -54,6 +54,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Retry storms on many streams](retry-storms.md) | Taking back flow-control windows, and resuming streams in turn |
 | [Admission control](admission-control.md) | Fair queueing by cost, and three designs of its window |
 | [Tasks that wait](waiting-tasks.md) | Why waiting tasks and long leases keep their combined rows, and a takeover adopts them |
+| [Pacing enqueues by leases](lease-pacing.md) | Why few slots or keys need more than a lower target, and how they differ from slow workers |
 | [Late leases](late-leases.md) | Why a saturated owner completed fewer tasks than below its limit |
 | [Memory limits](memory-limits.md) | Valid requests that exhausted the heap |
 | [Budgets for takeovers, limits and the disk reserve](bounded-takeovers.md) | Paged conversion, one survey for all shared limits, and a critical disk level |

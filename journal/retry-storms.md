@@ -55,4 +55,14 @@ The first version needed 16 streams at a gateway, resumed at least 10 a second, 
 | 24 | 14,946; 2,486 | 14,504; 19,000 |
 | 120 | 14,785; 8,315 | 13,639; 14,631 |
 
-The final version was not run with 2,400 streams on real processes. For them its lowest rate of resumption equals the first version's, and `RetryStormTest` covers 800 streams in virtual time.
+### The final version with 2,400 streams
+
+One run each, on the same three CPUs. `RetryStormTest` covers 800 streams in virtual time.
+
+| Streams per connection | Load | Before | After | The last refusal after the pause |
+|---|---|---|---|---|
+| 1 | 60% | 6,858 | 6,929 | Within 15 s |
+| 1 | 75% | 12,560 | 15,692 | Still catching up after 30 s |
+| 20 | 75% | 11,008 | 11,038 | Within 20 s |
+
+On shared connections the windows are not taken back, so the brokers refused up to 280,000 tries a second unparsed. That sufficed here.

@@ -30,6 +30,23 @@ Refusals fell from 580,000 to 69,000.
 In a sixth of `peak` on 6 cores of a busy host, all store nodes were stopped for 2 s. The longest waits were 7.5 and 6.4 s with the backpressure, and 6.0 and 5.2 s without it. Refusals did not fall: 68,000 against 54,000 to 64,000.
 The likely cause is that its many streams had already been granted more than an owner lets wait, but that was not shown. Streams that ask for route hints are therefore exempt. Their SDK sends its oldest calls first, but still backs off for 1 to 2 s once its retry budget is used up.
 
+## Admission by age
+
+An SDK holds the backlog of a refused queue, and sends its oldest calls first, each with its age. The owner gave those queues equal shares, so the busiest one caught up last. Now three of four of their turns go to the oldest call.
+Queues without refusals keep their share, and a flood gets no such turns.
+
+The figures are the longest waits in `CatchUpTest`, on one seed: 400 Zipf queues at 75% of the capacity, a model of the SDK's windows, and a stall of 2 s.
+
+| Turns by age | Limit on the wait at the owner | The busiest queue | Any queue |
+|---|---|---|---|
+| None | 50 ms | 4.3 s; at 85%, 5.6 s | The same |
+| Half | 50 ms | 3.2 s | 4.3 s |
+| Three quarters | 50 ms | 2.3 s | 4.9 s |
+| **Three quarters** | **200 ms** | **2.4 s; at 85%, 2.4 s** | **4.1 s; at 85%, 4.3 s** |
+| Three quarters | 700 ms | 3.7 s | 4.0 s |
+
+What remains are single calls of light queues. One that is refused near the end of the stall backs off for up to 2 s, because the retry budget is used up.
+
 ## Cost
 
 Flow control cannot tell queues apart. So it applies only after a stall, and for at most five times its length. For that long, a flood can delay the other queues of its own stream.

@@ -153,6 +153,32 @@ class OverloadTest {
     }
 
     @Test
+    void keepsTheInputWindowOfAnSdkThatHasItsOwnWindows() {
+        ClientFrame.Builder frame = ClientFrame.newBuilder().setRequestsRouteHints(true);
+
+        assertEquals(List.of(), recordInputWindows(1, 200, frame));
+    }
+
+    @Test
+    void tellsAnSdkThePartitionsOfAnOverloadedQueueOnce() {
+        broker.enqueueTasks("flooded", "account", "charge");
+        broker.setSpaceLow(true);
+        broker.advanceMillis(1);
+        ClientFrame.Builder frame = ClientFrame.newBuilder().setRequestsRouteHints(true);
+        for (int id = 0; id < 10; id++) {
+            var task = EnqueueTaskRequest.newBuilder().setQueue("flooded").setPayload(ByteString.EMPTY);
+            frame.addRequestsBuilder().setId(id).setEnqueueTask(task.setTaskKey("task-" + id));
+        }
+        var link = new WorkerLink();
+
+        broker.getGateway().acceptClient(Principal.ANONYMOUS, link).onFrame(frame.build());
+        broker.advanceMillis(500);
+
+        assertEquals(10, link.responses.stream().filter(Response::hasProblem).count());
+        assertEquals(List.of("flooded"), link.hintedQueues);
+    }
+
+    @Test
     void keepsTheInputWindowOfAWorker() {
         ClientFrame.Builder subscription = ClientFrame.newBuilder();
         subscription.getSubscriptionBuilder().addQueues("other").setSessionId(1);
@@ -402,6 +428,7 @@ class OverloadTest {
     private static final class WorkerLink implements Link<ServerFrame> {
         final List<Response> responses = new ArrayList<>();
         final List<Integer> inputWindows = new ArrayList<>();
+        final List<String> hintedQueues = new ArrayList<>();
         long unreadBytes;
         int taskCount;
 
@@ -410,6 +437,7 @@ class OverloadTest {
             unreadBytes += frame.getSerializedSize();
             taskCount += frame.getTasksCount();
             responses.addAll(frame.getResponsesList());
+            frame.getQueueShardsList().forEach(shards -> hintedQueues.add(shards.getQueue()));
         }
 
         @Override

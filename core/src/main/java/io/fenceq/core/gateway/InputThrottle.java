@@ -95,7 +95,10 @@ final class InputThrottle {
         hasClientClock = true;
     }
 
-    /** An SDK that routes its enqueues also sends its oldest ones first. {@link StallBackpressure} would only delay those. */
+    /**
+     * An SDK that routes its enqueues also limits them by its own windows, and sends the oldest first. Flow control would hide the
+     * refusals by which those windows shrink, and delay the calls in them beyond their deadlines.
+     */
     void recordRoutingClient() {
         isRoutingClient = true;
     }
@@ -187,7 +190,7 @@ final class InputThrottle {
     }
 
     private void updateWindow() {
-        boolean isEnabled = !isDisabled && (state == State.RECOVERING || scheduler.isLagging());
+        boolean isEnabled = !isDisabled && !isRoutingClient && (state == State.RECOVERING || scheduler.isLagging());
         boolean isPaused = isEnabled && !budget.hasPermits();
         if (isPaused || (isEnabled && excessCount > MAX_EXCESS_TASKS)) {
             remainingThrottledChecks = CHECKS_BEFORE_FULL_WINDOW;

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Tells one stream's producer where to send the enqueues that this gateway had to forward to another broker. */
+/** Tells one stream's producer where to send the enqueues that this gateway had to forward to another broker, and the partitions of overloaded queues. */
 final class ProducerHints {
     private static final long MIN_OWNERS_INTERVAL_NANOS = 250 * MILLISECOND;
 
@@ -28,12 +28,17 @@ final class ProducerHints {
     /** A producer that has missed this many queues gets this many further routes with each miss, before it needs them. */
     private static final int READ_AHEAD_QUEUES = 32;
 
+    /** At most this many overloaded queues get a hint per OWNERS_REPEAT_INTERVAL_NANOS. The busiest ones are refused first. */
+    private static final int MAX_OVERLOADED_QUEUES = 64;
+
     private final ClientStream stream;
     private final Principal principal;
     private final Router router;
     private final QueueDirectory directory;
     private final AdvertisedOwners advertisedOwners;
     private final Set<String> missedQueues = new HashSet<>();
+    private final Set<String> overloadedQueues = new HashSet<>();
+    private long overloadEndNanos = Long.MIN_VALUE;
     private @Nullable ShardOwners sentOwners;
     private long ownersSentNanos;
     private int readAheadIndex;
@@ -46,7 +51,7 @@ final class ProducerHints {
         advertisedOwners = gateway.advertisedOwners;
     }
 
-    /** Only a successful enqueue gets a hint, so a caller learns nothing about a queue beyond its reach. */
+    /** Only a successful or overloaded enqueue gets a hint, so a caller learns nothing about a queue beyond its reach. */
     void recordResponse(Request request, Response response) {
         int partition;
         if (response.hasEnqueueTask()) {
@@ -55,11 +60,27 @@ final class ProducerHints {
                 && response.getEnqueueTasks().getResults(0).hasTask()) {
             partition = response.getEnqueueTasks().getResults(0).getTask().getPartition();
         } else {
+            if (Enqueues.countRefusedTasks(request, response) > 0)
+                recordOverload(Enqueues.getFirstTask(request).getQueue());
             return;
         }
         QueueRoute route =
                 directory.findCachedRoute(Enqueues.getFirstTask(request).getQueue());
         if (route != null) recordEnqueue(route, partition);
+    }
+
+    /** Without the partitions, an SDK cannot tell which of them refuse, and its window would overshoot by half in each round trip. */
+    private void recordOverload(String queue) {
+        long nowNanos = router.context.getNanos();
+        if (nowNanos >= overloadEndNanos) {
+            overloadedQueues.clear();
+            overloadEndNanos = nowNanos + OWNERS_REPEAT_INTERVAL_NANOS;
+        }
+        if (overloadedQueues.size() >= MAX_OVERLOADED_QUEUES || overloadedQueues.contains(queue)) return;
+        QueueRoute route = directory.findCachedRoute(queue);
+        if (route == null || !principal.canReach(queue)) return;
+        overloadedQueues.add(queue);
+        sendRoute(route);
     }
 
     void recordEnqueue(QueueRoute route, int partition) {

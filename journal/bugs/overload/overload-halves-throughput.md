@@ -24,8 +24,7 @@ that latency more of them time out after their commit. In the last run, which pr
 
 **Wrong guess:** that enqueues outran the leases. A trace of the owner showed no late lease during the overload, and as many leases as enqueues.
 
-**Not fixed.** With 32 slots or 20 ordering keys, enqueues do outrun the leases in `LoadModel`, which completes 36 and 22% of its capacity. The backlog then exceeds the memory for combined tasks, and does not drain under half of the capacity.
-A rule that admits only as fast as tasks are leased must tell this from an idle store with few keys, at which [an earlier attempt](../../late-leases.md#options) failed. It was not built. The model also charges every mutation
-only in the tests that ask for it, because the bounds of the others count task rows.
+**Further causes.** On 4 CPUs, [the young generation shrank](young-generation-shrinks.md), and the SDK [sent its enqueues too late](enqueues-sent-too-late.md). With 32 slots or 20 ordering keys, enqueues did outrun the leases in `LoadModel`,
+which completed 36 and 22% of its capacity and did not recover. [Pacing by leases](../../lease-pacing.md) fixed that. The model charges every mutation only in the tests that ask for it, because the bounds of the others count task rows.
 
-**Tests.** `BulkWindowTest`, `SaturationTest.completesFourFifthsOfItsCapacityAlthoughEveryMutationIsCharged` and `OverloadRunTest`. `SaturationTest.recoversFromAnOverloadWithFewSlotsOrKeys` is an expected failure.
+**Tests.** `BulkWindowTest`, `SaturationTest.completesFourFifthsOfItsCapacityAlthoughEveryMutationIsCharged` and `OverloadRunTest`. For few slots or keys, `SaturationTest.recoversFromAnOverloadWithFewSlotsOrKeys` and `keepsTheStoreBusyWithCompletionsWithFewSlotsOrKeys`.

@@ -1,9 +1,11 @@
 package io.fenceq.core;
 
+import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.LoadModel.Load;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +72,24 @@ class SaturationTest {
         model.runSeconds(8);
 
         assertRateAtLeast(0.9 * ROWS_PER_SECOND / 3, load.handOutCount, 8);
+    }
+
+    /** The store carries these enqueues alone, so its latency rises slowly, and the backlog has ordinary rows before any pacing. */
+    @Test
+    void recoversFromAModerateOverloadWithTenKeys() {
+        model.chargeEveryMutation();
+        model.setRoundTripMillis(2, 2);
+        Load load = model.addLoad("load", 4).startWorker();
+        load.orderingKeyCount = 10;
+        load.tasksPerSecond = 1_500;
+        model.runSeconds(2);
+        load.tasksPerSecond = 6_000;
+        model.runSeconds(12);
+        load.tasksPerSecond = 1_500;
+        model.runSeconds(5);
+        model.runSeconds(1);
+
+        expectFailure("tasks still wait", () -> assertTrue(load.getDispatchP99Millis() < 1_000, "tasks still wait"));
     }
 
     /** Runs the first 4 s of three times the capacity. */

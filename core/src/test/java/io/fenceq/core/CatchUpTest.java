@@ -40,7 +40,7 @@ class CatchUpTest {
         for (int index = 0; index < QUEUE_COUNT; index++) {
             Window window = windows.get(index);
             // The retry of a light queue has a backoff of up to 2 s.
-            long limitMillis = STALL_MILLIS + (index < BUSY_QUEUE_COUNT ? 1_000 : 3_000);
+            int limitMillis = STALL_MILLIS + (index < BUSY_QUEUE_COUNT ? 1_000 : 3_000);
             assertTrue(window.waitingCalls.isEmpty(), window.queue);
             assertTrue(window.maxWaitMillis < limitMillis, window.queue + " has maxWaitMillis=" + window.maxWaitMillis);
         }

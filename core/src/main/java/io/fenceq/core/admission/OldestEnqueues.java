@@ -6,7 +6,6 @@ import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.v1.CallOrder;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -25,7 +24,7 @@ final class OldestEnqueues {
 
     private final NavigableSet<Entry> entries =
             new TreeSet<>(Comparator.comparingLong(Entry::firstCallNanos).thenComparingLong(Entry::sequence));
-    private final Map<Enqueue, Entry> entriesByEnqueue = new IdentityHashMap<>();
+    private final IdentityHashMap<Enqueue, Entry> entriesByEnqueue = new IdentityHashMap<>();
     private long nextSequence;
     private long availableCost;
 

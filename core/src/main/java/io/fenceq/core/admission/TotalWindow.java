@@ -144,7 +144,7 @@ final class TotalWindow {
         // Late leases and their completions load the store without being in the window.
         boolean isNearlyIdle = sample.peakCost < currentMinSize / 4
                 && sample.peakBulkCost == 0
-                && 2 * Math.max(sample.lateLeaseCount, sample.backlogLeaseCount) <= sample.leaseCount;
+                && 2 * Math.max(sample.lateLeaseCount, (double) sample.backlogLeaseCount) <= sample.leaseCount;
         if ((isComparable && sample.getMeanNanos() < baseNanos) || isNearlyIdle)
             baseNanos += weight * (sample.getMeanNanos() - baseNanos);
         size = constrainToRange(costPerNano * getTargetNanos(), currentMinSize, maxSize);

@@ -149,6 +149,10 @@ final class LoadModel implements Clock {
         return gateway;
     }
 
+    boolean isSaturated() {
+        return core.getOwners().get(0).getStatus().isSaturated();
+    }
+
     long getDelayedEnqueueCount() {
         return core.getMetrics().get(CoreMetrics.Counter.DELAYED_ENQUEUES);
     }

@@ -32,6 +32,7 @@ final class FloodDetector {
 
     private final PeakThroughput peakThroughput = new PeakThroughput();
     private boolean isFlooded;
+    private boolean isBeyondPeak;
     private long nextReleaseNanos;
     private long releaseIntervalNanos = MIN_RELEASE_INTERVAL_NANOS;
 
@@ -44,6 +45,11 @@ final class FloodDetector {
 
     boolean isFlooded() {
         return isFlooded;
+    }
+
+    /** Returns whether the queues that are behind demand more than the owner could serve even without its other queues. */
+    boolean isBeyondPeak() {
+        return isBeyondPeak;
     }
 
     /** Call it for the first arrival of a sampled task key. */
@@ -79,8 +85,9 @@ final class FloodDetector {
         // Three standard deviations of the number of samples.
         double errorFactor = 1 + 3 / Math.sqrt(Math.max(1, sampleCount));
         double releaseRatio = nowNanos >= nextReleaseNanos ? RELEASE_RATIO : RATIO_WITH_REFUSALS;
-        double availableCost =
-                peakThroughput.getCostPerNano() * (double) (nowNanos - periodStartNanos) - (double) otherQueuesCost;
+        double peakCost = peakThroughput.getCostPerNano() * (double) (nowNanos - periodStartNanos);
+        double availableCost = peakCost - (double) otherQueuesCost;
+        isBeyondPeak = demandedCost > peakCost * (isBeyondPeak ? 1 : errorFactor);
         if (isFlooded && demandedCost <= availableCost) {
             isFlooded = false;
         } else if (!isFlooded && demandedCost <= availableCost * errorFactor) {

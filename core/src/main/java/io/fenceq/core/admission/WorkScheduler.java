@@ -225,7 +225,7 @@ public final class WorkScheduler {
 
     /** Returns false in a general overload, whose throughput needs balanced owners. */
     public boolean hasFloodedQueue(int shard) {
-        return floodedShards.get(shard) && windows.isBulkYielding();
+        return floodedShards.get(shard) && isFloodContained();
     }
 
     /**
@@ -244,9 +244,14 @@ public final class WorkScheduler {
         return false;
     }
 
-    /** Returns whether regular enqueues wait long, or most enqueues are of queues with refusals. Bulk work alone takes only spare capacity. */
+    /** Returns whether the refused queues take only spare capacity, and would be refused even if all other shards moved away. */
+    private boolean isFloodContained() {
+        return windows.isBulkYielding() && floodDetector.isBeyondPeak();
+    }
+
+    /** Returns whether regular enqueues wait long, or enqueues other than those of such a flood are refused. */
     boolean isSaturated() {
-        return (hasRefusals && !windows.isBulkYielding())
+        return (hasRefusals && !isFloodContained())
                 || (!regularEnqueues.isEmpty()
                         && context.getNanos() - regularEnqueues.iterator().next().arrivalNanos >= SATURATED_WAIT_NANOS);
     }

@@ -1,6 +1,7 @@
 package io.fenceq.core.membership;
 
 import static io.fenceq.core.common.Context.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -10,6 +11,7 @@ import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.PlacementState;
 import io.fenceq.core.proto.PlacementStateOrBuilder;
 import io.fenceq.core.proto.ShardTransfer;
+import io.fenceq.store.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -38,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * far from the leader. So only a saturated broker transfers there, and it takes those shards back once it has capacity.
  *
  * <p>A saturated broker's load shows its throughput and not its demand. So it is never a target, and it gives shards to a broker
- * that is not saturated even if their loads are equal. See journal/gentle-return.md.
+ * that is not saturated even if their loads are equal. See journal/faults-near-capacity.md.
  */
 final class LoadBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LoadBalancer.class);
@@ -57,15 +59,23 @@ final class LoadBalancer {
     private static final double LOAD_TOLERANCE = 0.03;
 
     private static final int MAX_TRANSFERS = 32;
+    /** For a saturated broker, which may have to give most of its shards away. Every heartbeat carries its transfers. */
+    private static final int MAX_RELIEF_TRANSFERS = 512;
+    /** A broker with spare capacity ends one in this many of its costly transfers per period. */
+    private static final int RETURN_DIVISOR = 32;
 
     private static final double SATURATED_UTILIZATION = 0.9;
     private static final double MAX_UTILIZATION_FOR_RETURN = 0.6;
     private static final int SPARE_PERIODS_BEFORE_RETURN = 10;
-    /** Each change of the published flag is a new view, so it needs this many equal samples in a row. */
-    private static final int PERIODS_BEFORE_SATURATION_CHANGE = 2;
+    /** A shorter saturation may be the backlog of a stall. */
+    private static final int SATURATED_PERIODS_BEFORE_RELIEF = 3;
+
+    private static final int PERIODS_BETWEEN_RELIEFS = 2;
     /** A saturated broker transfers at most one part in this many of its load at a time. */
     private static final int RELIEF_LOAD_DIVISOR = 8;
-    /** The flag outlasts such a transfer by this time. Otherwise the target, whose load is now higher, would return the shards. */
+    /** For this long after such a transfer, the broker still counts as saturated, so that two do not pass shards back and forth. */
+    private static final long SATURATION_HOLD_NANOS = 10 * SECOND;
+    /** For this long, only a saturated broker transfers to it. Otherwise the target, whose load is now higher, would return the shards. */
     private static final long RELIEF_HOLD_NANOS = 60 * SECOND;
 
     private final Context context;
@@ -80,9 +90,11 @@ final class LoadBalancer {
     private int imbalancedPeriodCount;
     private int sparePeriodCount;
     private boolean isSaturated;
-    /** The latest samples in a row that differ from {@link #isSaturated}. */
-    private int contrarySampleCount;
+    /** The last three samples of saturation, with the latest in the lowest bit. */
+    private int saturationSamples;
 
+    private int periodsUntilRelief;
+    private long saturationHoldEndNanos;
     private long reliefHoldEndNanos;
 
     LoadBalancer(Context context, Membership membership, Membership.LocalOwners owners) {
@@ -129,28 +141,65 @@ final class LoadBalancer {
         sampleSaturation();
         boolean canTransfer =
                 membership.isActive() && load >= (long) MIN_TRANSFERRING_LOAD * context.options.loadResolution();
-        List<ShardTransfer> newTransfers = canTransfer ? planTransfers(loadsByShard) : List.of();
-        boolean needsRelief = canTransfer && newTransfers.isEmpty() && isSaturated && contrarySampleCount == 0;
-        if (needsRelief) newTransfers = planRelief(loadsByShard, load);
-        imbalancedPeriodCount = newTransfers.isEmpty() ? 0 : imbalancedPeriodCount + 1;
-        if (imbalancedPeriodCount == IMBALANCED_PERIODS_BEFORE_TRANSFER) {
-            imbalancedPeriodCount = 0;
-            addTransfers(state, newTransfers);
-            if (needsRelief) reliefHoldEndNanos = context.getNanos() + RELIEF_HOLD_NANOS;
+        List<ShardTransfer> newTransfers = canTransfer ? selectDueTransfers(loadsByShard, load) : List.of();
+        if (!canTransfer) imbalancedPeriodCount = 0;
+        if (!newTransfers.isEmpty()) {
+            addTransfers(state, newTransfers, /* isRelief= */ isSaturated);
             LOG.info("Transferring {} shards at a load of {} requests/s", newTransfers.size(), load);
         }
-        state.setIsSaturated(isSaturated || context.getNanos() < reliefHoldEndNanos);
-        boolean hasSpareCapacity = !state.getIsSaturated() && owners.getUtilization() < MAX_UTILIZATION_FOR_RETURN;
+        state.setIsSaturated(isSaturated || context.getNanos() < saturationHoldEndNanos)
+                .setIsRelieved(context.getNanos() < reliefHoldEndNanos);
+        boolean hasSpareCapacity =
+                !isSaturated && !state.getIsRelieved() && owners.getUtilization() < MAX_UTILIZATION_FOR_RETURN;
         sparePeriodCount = hasSpareCapacity ? sparePeriodCount + 1 : 0;
-        if (sparePeriodCount >= SPARE_PERIODS_BEFORE_RETURN) removeCostlyTransfer(state);
+        if (sparePeriodCount >= SPARE_PERIODS_BEFORE_RETURN) removeCostlyTransfers(state);
         membership.publishState(state.build());
     }
 
+    /** Leaves {@code shards}, which a join would now bring here, with their present owners. */
+    void declineShards(List<Integer> shards) {
+        Placement placement = membership.getPlacement();
+        PlacementState.Builder state = membership.getState().toBuilder();
+        addTransfers(
+                state,
+                shards.stream()
+                        .map(shard -> createTransfer(shard, requireNonNull(placement.getOwner(shard))))
+                        .toList(),
+                /* isRelief= */ true);
+        LOG.info("Leaving {} shards with other brokers, because this one does not keep up", shards.size());
+        membership.publishState(state.setIsSaturated(true).setIsRelieved(true).build());
+    }
+
+    /** Each change of the published flag is a new view, so it is set by two of three samples, and cleared by two in a row. */
     private void sampleSaturation() {
-        contrarySampleCount = owners.isAnySaturated() == isSaturated ? 0 : contrarySampleCount + 1;
-        if (contrarySampleCount < PERIODS_BEFORE_SATURATION_CHANGE) return;
-        isSaturated = !isSaturated;
-        contrarySampleCount = 0;
+        saturationSamples = (saturationSamples << 1 | (owners.isAnySaturated() ? 1 : 0)) & 0b111;
+        isSaturated = isSaturated ? (saturationSamples & 0b11) != 0 : Integer.bitCount(saturationSamples) >= 2;
+        periodsUntilRelief = isSaturated ? Math.max(0, periodsUntilRelief - 1) : SATURATED_PERIODS_BEFORE_RELIEF;
+    }
+
+    private List<ShardTransfer> selectDueTransfers(long[] loadsByShard, long load) {
+        List<ShardTransfer> transfers = planTransfers(loadsByShard);
+        if (!isSaturated) {
+            imbalancedPeriodCount = transfers.isEmpty() ? 0 : imbalancedPeriodCount + 1;
+            if (imbalancedPeriodCount < IMBALANCED_PERIODS_BEFORE_TRANSFER) return List.of();
+            imbalancedPeriodCount = 0;
+            return transfers;
+        }
+        imbalancedPeriodCount = 0;
+        if (periodsUntilRelief > 0 || (saturationSamples & 1) == 0) return List.of();
+        List<ShardTransfer> relief = planRelief(loadsByShard, load);
+        if (sumLoads(relief, loadsByShard) > sumLoads(transfers, loadsByShard)) transfers = relief;
+        // A transfer beyond the limit would return an earlier one's shard to this broker.
+        int maxCount = MAX_RELIEF_TRANSFERS - listValidTransfers().size();
+        transfers = transfers.subList(0, Math.min(transfers.size(), maxCount));
+        if (!transfers.isEmpty()) periodsUntilRelief = PERIODS_BETWEEN_RELIEFS;
+        return transfers;
+    }
+
+    private static long sumLoads(List<ShardTransfer> transfers, long[] loadsByShard) {
+        return transfers.stream()
+                .mapToLong(transfer -> loadsByShard[transfer.getShard()])
+                .sum();
     }
 
     /** Each change is a new view for all brokers, so small ones are not published. */
@@ -176,15 +225,17 @@ final class LoadBalancer {
         return threadIndex < state.getThreadLoadsCount() ? state.getThreadLoads(threadIndex) : 0;
     }
 
-    private void removeCostlyTransfer(PlacementState.Builder state) {
+    private void removeCostlyTransfers(PlacementState.Builder state) {
         if (state.getTransfersCount() == 0) return;
         Set<Long> nameHashes = membership.getPlacement().candidates.stream()
                 .filter(peer -> !hasSameClaim(peer))
                 .map(peer -> RendezvousHash.hashName(peer.member().name()))
                 .collect(Collectors.toSet());
-        int index = Iterables.indexOf(
-                state.getTransfersList(), transfer -> nameHashes.contains(transfer.getTargetNameHash()));
-        if (index >= 0) state.removeTransfers(index);
+        for (int count = 1 + (state.getTransfersCount() - 1) / RETURN_DIVISOR; count > 0; count--) {
+            int index = Iterables.indexOf(
+                    state.getTransfersList(), transfer -> nameHashes.contains(transfer.getTargetNameHash()));
+            if (index >= 0) state.removeTransfers(index);
+        }
     }
 
     private boolean hasSameClaim(Peer peer) {
@@ -253,7 +304,7 @@ final class LoadBalancer {
             shards.remove(shard);
             remainingLoad -= loadsByShard[shard];
             targetLoad += targetFactor * loadsByShard[shard];
-            transfers.add(createTransfer(shard, target));
+            transfers.add(createTransfer(shard, target.member()));
         }
         return transfers;
     }
@@ -267,7 +318,7 @@ final class LoadBalancer {
                 .map(Peer::getIncarnation)
                 .toList()
                 .indexOf(membership.getIncarnation());
-        Peer target = rank < 0 ? null : findTarget(ranking, rank);
+        Peer target = rank < 0 ? null : findReliefTarget(ranking, rank);
         if (target == null) return List.of();
         List<Integer> shards = IntStream.range(0, loadsByShard.length)
                 .filter(shard -> shard != Context.CATALOG_SHARD && loadsByShard[shard] > 0)
@@ -275,15 +326,13 @@ final class LoadBalancer {
                 .boxed()
                 .sorted(Comparator.comparingLong(shard -> -loadsByShard[shard]))
                 .toList();
-        // A transfer beyond the limit would return an earlier one's shard to this broker.
-        int maxCount = MAX_TRANSFERS - membership.getState().getTransfersCount();
         List<ShardTransfer> transfers = new ArrayList<>();
         long remainingLoad = load / RELIEF_LOAD_DIVISOR;
         for (int shard : shards) {
-            if (transfers.size() >= maxCount || 2 * remainingLoad < load / RELIEF_LOAD_DIVISOR) break;
+            if (remainingLoad < load / RELIEF_LOAD_DIVISOR / RELIEF_LOAD_DIVISOR) break;
             if (loadsByShard[shard] > remainingLoad) continue;
             remainingLoad -= loadsByShard[shard];
-            transfers.add(createTransfer(shard, target));
+            transfers.add(createTransfer(shard, target.member()));
         }
         return transfers;
     }
@@ -304,29 +353,53 @@ final class LoadBalancer {
     /** Returns the unsaturated peer at index {@code rank} from the end of {@code ranking}, or null if it cannot take shards now. */
     private @Nullable Peer findTarget(List<Peer> ranking, int rank) {
         return Lists.reverse(ranking).stream()
-                .filter(peer -> !peer.state().getIsSaturated())
+                .filter(peer -> !peer.state().getIsSaturated() && !peer.state().getIsRelieved())
                 .skip(rank)
                 .findFirst()
-                .filter(peer -> peer.getIncarnation() != membership.getIncarnation()
-                        && peer.state().getWithheldStepCount() == 0
-                        && !changeNanosByIncarnation.containsKey(peer.getIncarnation()))
+                .filter(this::canTakeShards)
                 .orElse(null);
     }
 
-    private ShardTransfer createTransfer(int shard, Peer target) {
+    /** Like {@link #findTarget}, but a peer that has been relieved comes last, and one that cannot take shards now is skipped. */
+    private @Nullable Peer findReliefTarget(List<Peer> ranking, int rank) {
+        List<Peer> peers = Lists.reverse(ranking).stream()
+                .filter(peer -> !peer.state().getIsSaturated())
+                .toList();
+        List<Peer> unrelievedPeers =
+                peers.stream().filter(peer -> !peer.state().getIsRelieved()).toList();
+        return (rank < unrelievedPeers.size() ? unrelievedPeers : peers)
+                .stream().filter(this::canTakeShards).skip(rank).findFirst().orElse(null);
+    }
+
+    private boolean canTakeShards(Peer peer) {
+        return peer.getIncarnation() != membership.getIncarnation()
+                && peer.state().getWithheldStepCount() == 0
+                && !changeNanosByIncarnation.containsKey(peer.getIncarnation());
+    }
+
+    private ShardTransfer createTransfer(int shard, Member target) {
         return ShardTransfer.newBuilder()
                 .setShard(shard)
-                .setTargetNameHash(RendezvousHash.hashName(target.member().name()))
+                .setTargetNameHash(RendezvousHash.hashName(target.name()))
                 .setViewVersion(membership.getView().version())
                 .build();
     }
 
-    /** Beyond {@link #MAX_TRANSFERS}, the shards of the oldest return to the owners that their hashes select. */
-    private void addTransfers(PlacementState.Builder state, List<ShardTransfer> newTransfers) {
-        List<ShardTransfer> transfers = new ArrayList<>(state.getTransfersList());
-        transfers.removeIf(membership.getPlacement()::isSuperseded);
+    private List<ShardTransfer> listValidTransfers() {
+        return membership.getState().getTransfersList().stream()
+                .filter(transfer -> !membership.getPlacement().isSuperseded(transfer))
+                .toList();
+    }
+
+    /** Beyond the limit, the shards of the oldest transfers return to the owners that their hashes select. */
+    private void addTransfers(PlacementState.Builder state, List<ShardTransfer> newTransfers, boolean isRelief) {
+        List<ShardTransfer> transfers = new ArrayList<>(listValidTransfers());
+        int maxCount = isRelief ? MAX_RELIEF_TRANSFERS : Math.max(MAX_TRANSFERS, transfers.size());
         transfers.addAll(newTransfers);
         state.clearTransfers()
-                .addAllTransfers(transfers.subList(Math.max(0, transfers.size() - MAX_TRANSFERS), transfers.size()));
+                .addAllTransfers(transfers.subList(Math.max(0, transfers.size() - maxCount), transfers.size()));
+        if (!isRelief) return;
+        saturationHoldEndNanos = context.getNanos() + SATURATION_HOLD_NANOS;
+        reliefHoldEndNanos = context.getNanos() + RELIEF_HOLD_NANOS;
     }
 }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -259,6 +260,21 @@ public final class Membership {
                         .setWithheldStepCount(isDraining ? 0 : stepCount)
                         .setIsInStandby(isDraining && !participation.isStopping())
                         .build());
+    }
+
+    /** Ends a join with the shards that this broker has now. */
+    void declineWithheldShards() {
+        Member joined = Peer.encode(
+                self, false, state.toBuilder().clearWithheldStepCount().build());
+        Placement joinedPlacement = placement.computeNext(
+                view.members().stream()
+                        .map(member -> member.incarnation() == self.incarnation() ? joined : member)
+                        .toList(),
+                Objects.requireNonNullElse(view.layout(), context.layout));
+        loadBalancer.declineShards(IntStream.range(0, context.layout.getShardCount())
+                .filter(shard -> joined.equals(joinedPlacement.getOwner(shard)) && !isAssignedHere(shard))
+                .boxed()
+                .toList());
     }
 
     private void publishMember(boolean isDraining, PlacementState newState) {

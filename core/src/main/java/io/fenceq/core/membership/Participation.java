@@ -140,6 +140,11 @@ final class Participation {
             withheldStepCount = Math.min(Placement.STEP_COUNT, withheldStepCount + stepCount);
             if (withheldStepCount < Placement.STEP_COUNT) stepTimer.scheduleWithin(STOP_STEP_INTERVAL_NANOS);
         } else {
+            if (isFallingBehind() && canOthersTakeShards()) {
+                // The join may wait no longer, but further shards would only wait here.
+                membership.declineWithheldShards();
+                stepCount = Placement.STEP_COUNT;
+            }
             withheldStepCount = Math.max(0, withheldStepCount - stepCount);
             phase = withheldStepCount == 0 ? Phase.ACTIVE : Phase.JOINING;
             delayedCheckCount = 0;
@@ -150,12 +155,13 @@ final class Participation {
         membership.publishWithheldSteps(withheldStepCount);
     }
 
-    /** Beside a saturated peer, even a lagging broker is a relief. */
     private boolean isJoinBehind() {
-        return phase != Phase.STOPPING
-                && joinDelayNanos < MAX_JOIN_DELAY_NANOS
-                && hasBusyPeers()
-                && (membership.isSaturated() || (membership.isLagging() && canOthersTakeShards()));
+        return phase != Phase.STOPPING && joinDelayNanos < MAX_JOIN_DELAY_NANOS && isFallingBehind();
+    }
+
+    /** Beside a saturated peer, even a lagging broker is a relief. */
+    private boolean isFallingBehind() {
+        return hasBusyPeers() && (membership.isSaturated() || (membership.isLagging() && canOthersTakeShards()));
     }
 
     /** Waiting alone would let the backlog grow, so a step is returned unless another broker is saturated too. */

@@ -23,16 +23,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real placement around brokers that serve a fixed number of requests per second, and queue the rest. */
 class SaturatedBrokerTest {
-    private static final int SHARD_COUNT = 128;
     private static final int REQUESTS_PER_SECOND = 150_000;
     private static final int STEP_MILLIS = 50;
     private static final int STEPS_PER_SECOND = 1_000 / STEP_MILLIS;
 
-    private final InMemoryCluster cluster = new InMemoryCluster(SHARD_COUNT);
     private final ArrayDeque<Runnable> storeCallbacks = new ArrayDeque<>();
     private final ManualClock clock = new ManualClock();
     private final List<Broker> brokers = new ArrayList<>();
-    private final double[] demandsByShard = new double[SHARD_COUNT];
+    private int shardCount = 128;
+    private InMemoryCluster cluster;
+    private double[] demandsByShard;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
@@ -104,10 +104,67 @@ class SaturatedBrokerTest {
         assertEquals(shards, brokers.stream().map(Broker::listShards).toList());
     }
 
+    /** With equally loaded shards, that takes far more transfers than balancing ever needs. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void givesHalfOfItsLoadAway(int seed) {
+        shardCount = 1_024;
+        startCluster(seed, 90_000, 90_000, 90_000);
+        Broker slow = brokers.get(0);
+        slow.capacity = 0.5 * slow.getDemand();
+        runSeconds(50);
+        for (Broker broker : brokers) assertEquals(0, broker.backlog);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void givesShardsAwayAlthoughSomeSamplesShowNoSaturation(int seed) {
+        startCluster(seed, 90_000, 90_000, 90_000);
+        Broker slow = brokers.get(0);
+        slow.capacity = 0.75 * slow.getDemand();
+        slow.isSaturationHiddenEveryThirdSecond = true;
+        runSeconds(40);
+        for (Broker broker : brokers) assertEquals(0, broker.backlog);
+    }
+
+    /** The peers have each been slow for a moment, and have then given shards away. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "1, 2", "2, 2"})
+    void givesShardsAwayAfterItsPeersHaveRecovered(int seed, int recoveredCount) {
+        startCluster(seed, 120_000, 120_000, 120_000);
+        for (Broker peer : brokers.subList(1, 1 + recoveredCount)) {
+            int ownedCount = peer.listShards().size();
+            peer.capacity = 0.95 * peer.getDemand();
+            for (int second = 0; second < 10 && peer.listShards().size() >= ownedCount; second++) runSeconds(1);
+            peer.capacity = 120_000;
+            runSeconds(3);
+        }
+        Broker slow = brokers.get(0);
+        slow.capacity = 0.75 * slow.getDemand();
+        runSeconds(30);
+        for (Broker broker : brokers) assertEquals(0, broker.backlog);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void finishesItsJoinWithoutTheShardsThatItCannotServe(int seed) {
+        startCluster(seed, 90_000, 90_000);
+        Broker joining = addBroker(seed, 90_000 / 5);
+        runSeconds(70);
+        assertTrue(joining.membership.isActive());
+        assertTrue(joining.maxWaitSeconds < 2, "maxWaitSeconds=" + joining.maxWaitSeconds);
+
+        joining.capacity = 90_000;
+        runSeconds(90);
+        assertTrue(joining.getDemand() > 0.28 * REQUESTS_PER_SECOND, "demand=" + joining.getDemand());
+    }
+
     private void startCluster(int seed, double... capacities) {
+        cluster = new InMemoryCluster(shardCount);
+        demandsByShard = new double[shardCount];
         var random = new SplittableRandom(seed);
-        for (int shard = 1; shard < SHARD_COUNT; shard++)
-            demandsByShard[shard] = random.nextDouble(0.2, 1.8) * REQUESTS_PER_SECOND / SHARD_COUNT;
+        for (int shard = 1; shard < shardCount; shard++)
+            demandsByShard[shard] = random.nextDouble(0.2, 1.8) * REQUESTS_PER_SECOND / shardCount;
         for (double capacity : capacities) addBroker(seed, capacity);
         runSeconds(30);
     }
@@ -139,6 +196,7 @@ class SaturatedBrokerTest {
         int stepsPerIteration = 1;
 
         boolean isLoading;
+        boolean isSaturationHiddenEveryThirdSecond;
         double backlog;
         double maxWaitSeconds;
 
@@ -157,7 +215,7 @@ class SaturatedBrokerTest {
         }
 
         List<Integer> listShards() {
-            return IntStream.range(0, SHARD_COUNT)
+            return IntStream.range(0, shardCount)
                     .filter(membership::isAssignedHere)
                     .boxed()
                     .toList();
@@ -181,6 +239,7 @@ class SaturatedBrokerTest {
 
         @Override
         public boolean isAnySaturated() {
+            if (isSaturationHiddenEveryThirdSecond && clock.getNanos() / Context.SECOND % 3 == 0) return false;
             return backlog > capacity / STEPS_PER_SECOND;
         }
 

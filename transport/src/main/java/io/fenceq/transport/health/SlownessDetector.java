@@ -53,7 +53,7 @@ public final class SlownessDetector {
     private static final double MIN_BUSY_CORES = 0.2;
 
     /** A process is unproductive below this share of the CPU time of its least busy peer. */
-    private static final double UNPRODUCTIVE_SHARE = 0.5;
+    private static final double UNPRODUCTIVE_SHARE = 0.25;
 
     private static final double MAX_EXPECTED_WAIT_FACTOR = 4;
 
@@ -296,15 +296,18 @@ public final class SlownessDetector {
 
     /**
      * One of two peers is enough, because each would get half of this process's work. That work can itself cause waits for a
-     * CPU, which would move with it, so for those the peers are judged with their share of it.
+     * CPU, which would move with it, so for those the peers are judged with their share of it. The waits lower this process's
+     * utilization, so its work counts as at least that of the peer.
      */
     private boolean arePeersSaturated(@Nullable Excess excess) {
         long peerCount = streamWorkingReports().count();
         boolean mayBeOverloaded = excess != null && excess.signal() == Signal.CPU_STARVATION && !policy.isDrained();
-        double addedUtilization = mayBeOverloaded ? reportedLoopUtilization / (double) peerCount : 0;
+        double addedShare = mayBeOverloaded ? 1 / (double) peerCount : 0;
         long saturatedCount = streamWorkingReports()
                 .filter(report -> report.isSaturated()
-                        || report.loopUtilization() + addedUtilization > SATURATED_LOOP_UTILIZATION)
+                        || report.loopUtilization()
+                                        + addedShare * Math.max(reportedLoopUtilization, report.loopUtilization())
+                                > SATURATED_LOOP_UTILIZATION)
                 .count();
         return saturatedCount > 0 && 2 * saturatedCount >= peerCount;
     }

@@ -298,6 +298,30 @@ class SlownessDetectorTest {
         });
     }
 
+    /** Its waits lower its CPU time, but not the work that its peers would get. */
+    @Test
+    void keepsAStarvedMachineWhoseShareOfTheLoadDoesNotFitItsPeers() {
+        runSeeds(3, cluster -> {
+            cluster.machines.forEach(machine -> machine.loopUtilization = 0.65);
+            cluster.machines.get(1).injectFault(Signal.CPU_STARVATION);
+            cluster.machines.get(1).loopUtilization = 0.4;
+            cluster.runSeconds(25);
+            assertEquals(0, cluster.countDrains());
+        });
+    }
+
+    @Test
+    void keepsAStarvedMachineThatStillRelievesSaturatedPeers() {
+        runSeeds(3, cluster -> {
+            cluster.machines.forEach(machine -> machine.loopUtilization = 0.98);
+            cluster.runSeconds(20);
+            cluster.machines.get(1).injectFault(Signal.CPU_STARVATION);
+            cluster.machines.get(1).usedCores = 0.8;
+            cluster.runSeconds(25);
+            assertEquals(0, cluster.countDrains());
+        });
+    }
+
     @Test
     void drainsStarvedMachineOfSaturatedCluster() {
         runSeeds(3, cluster -> {

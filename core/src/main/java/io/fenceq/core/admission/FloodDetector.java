@@ -30,9 +30,13 @@ final class FloodDetector {
     private static final long MIN_PERIOD_NANOS = 200 * MILLISECOND;
     private static final long MAX_PERIOD_NANOS = 2 * SECOND;
 
+    /** Covers one whole period of the {@link PeakThroughput}. */
+    private static final long TAKEOVER_NANOS = 2 * SECOND;
+
     private final PeakThroughput peakThroughput = new PeakThroughput();
     private boolean isFlooded;
     private boolean isBeyondPeak;
+    private long takeoverEndNanos = Long.MIN_VALUE;
     private long nextReleaseNanos;
     private long releaseIntervalNanos = MIN_RELEASE_INTERVAL_NANOS;
 
@@ -65,6 +69,11 @@ final class FloodDetector {
         else otherQueuesCost += cost;
     }
 
+    /** Enqueues have waited for a shard to open. The peak throughput does not cover that shard yet, so no flood begins until it does. */
+    void recordTakeover(long nowNanos) {
+        takeoverEndNanos = nowNanos + TAKEOVER_NANOS;
+    }
+
     /** Call it periodically, with the signs that any queue is behind. */
     void updateState(long nowNanos, boolean hasRefusals, boolean hasLongWait) {
         long periodNanos = nowNanos - periodStartNanos;
@@ -73,6 +82,8 @@ final class FloodDetector {
             isFlooded = false;
             nextReleaseNanos = nowNanos;
             releaseIntervalNanos = MIN_RELEASE_INTERVAL_NANOS;
+        } else if (!isFlooded && nowNanos < takeoverEndNanos) {
+            hasEnded = true;
         } else if (hasEnded || (periodNanos >= MIN_PERIOD_NANOS && sampleCount >= MIN_SAMPLE_COUNT)) {
             hasEnded |= applyMeasurement(nowNanos, hasRefusals ? RATIO_WITH_REFUSALS : RATIO_WITHOUT_REFUSALS);
         }

@@ -132,6 +132,7 @@ public final class WorkScheduler {
 
     /** For an enqueue that has waited for its shard to open. It has passed a limit on memory there, so it needs no waiting capacity. */
     public void submitHeldEnqueue(ShardCall call, EnqueueTarget target) {
+        floodDetector.recordTakeover(context.getNanos());
         submitEnqueue(call, target, /* wasHeld= */ true);
     }
 

@@ -150,6 +150,11 @@ final class RequestPipeline<O, R> {
         sources.add(source);
     }
 
+    /** Returns the number of sources that wait for their turn. */
+    int countSources() {
+        return sources.size();
+    }
+
     /** Returns whether a request has become overdue since the last definite result. */
     boolean isOverdue() {
         return consecutiveOverdueCount > 0;

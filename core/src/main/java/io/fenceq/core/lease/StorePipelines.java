@@ -14,6 +14,7 @@ import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** One write pipeline and three read pipelines per store group. */
 public final class StorePipelines {
@@ -46,6 +47,8 @@ public final class StorePipelines {
     /** On a slow link, large rows are read one at a time, and other reads must not wait for all of them. */
     private final List<RequestPipeline<ReadOperation, ReadResult>> largeRowReads = new ArrayList<>();
 
+    private final List<ShardLoadQueue> shardLoads = new ArrayList<>();
+
     public StorePipelines(Context context, Store store, int ownerThreadCount) {
         this.ownerThreadCount = ownerThreadCount;
         this.context = context;
@@ -75,6 +78,7 @@ public final class StorePipelines {
                             Counter.STORE_WRITE_TIMEOUTS,
                             Latency.STORE_WRITE)));
             reads.add(createReadPipeline(context, group, /* hasLargeResults= */ false));
+            shardLoads.add(new ShardLoadQueue(reads.get(group)));
             archiveScans.add(createReadPipeline(context, group, /* hasLargeResults= */ false));
             largeRowReads.add(createReadPipeline(context, group, /* hasLargeResults= */ true));
         }
@@ -94,6 +98,11 @@ public final class StorePipelines {
                         Counter.STORE_READS,
                         Counter.STORE_READ_TIMEOUTS,
                         Latency.STORE_READ));
+    }
+
+    /** Runs {@code start}, which may only schedule reads, once they fit into a request. The highest {@code urgency} at that time goes first. */
+    public void scheduleShardLoad(int group, IntSupplier urgency, Runnable start) {
+        shardLoads.get(group).addLoad(urgency, start);
     }
 
     /** Encodes the large open batches now, instead of when their request leaves. The caller is between two atomic changes. */

@@ -231,7 +231,7 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
         acquisitionStartNanos = owner.context.getNanos();
         return new LeaseAcquisition(owner.context, owner.pipelines, owner.membership, id, (location, lease) -> {
             shard = new Shard(owner.resources, location, lease, this);
-            ShardLoader.loadShard(shard, lease);
+            ShardLoader.loadShard(shard, lease, heldRequests::size);
         });
     }
 

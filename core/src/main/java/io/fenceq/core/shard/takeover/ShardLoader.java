@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /**
  * Loads a shard at takeover: its resident partitions and its combined tasks, after which it opens, and then its other leases. It reads no backlog. A shard with a
@@ -56,10 +57,13 @@ public final class ShardLoader {
         combinedTasks = new CombinedTaskLoader(shard);
     }
 
-    /** Opens a new {@code shard}, which was acquired with {@code lease}. */
-    public static void loadShard(Shard shard, LeaseRecord lease) {
+    /** Opens a new {@code shard}, which was acquired with {@code lease}. The catalog goes first, and then the shards with the most held requests. */
+    public static void loadShard(Shard shard, LeaseRecord lease, IntSupplier heldRequestCount) {
         if (lease.lastSequence() > 0) {
-            new ShardLoader(shard).start();
+            shard.resources.pipelines.scheduleShardLoad(
+                    shard.tenure.getLocation().group(),
+                    shard.getId() == Context.CATALOG_SHARD ? () -> Integer.MAX_VALUE : heldRequestCount,
+                    new ShardLoader(shard)::start);
         } else {
             shard.partitions.resident.finishRebuild();
             shard.open();

@@ -78,6 +78,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Namespaces and links on demand](namespaces.md) | Frames per task that do not grow with the cluster |
 | [Where a failover's time goes at peak load](failover-under-load.md) | Compilation, group look-ups and reconnections |
 | [A machine's return](gentle-return.md) | Joins, catch-ups and transfers that wait for their receiver |
+| [Faults near capacity](faults-near-capacity.md) | Where the time of a failover goes under `peak`, and how a saturated broker gives shards away |
 | [Warm-up](warm-up.md) | A cold JVM that takes shards under load |
 | [The nodes' garbage collector](jvm-options.md) | Collector pauses |
 | [Authentication and authorization](security.md) | TLS and tokens |

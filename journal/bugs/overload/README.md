@@ -2,6 +2,8 @@
 
 Admission control, throttling and the limits on heap and disk. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [A saturated broker kept its shards beside idle peers](saturated-broker-keeps-shards.md)
+- [Every shard waited for the whole takeover](takeover-opens-all-shards-last.md)
 - [A burst of unread streams exhausted a broker's heap](unread-stream-flood.md)
 - [A burst of waiting tasks hung a broker in full collections](waiting-tasks-pin-partitions.md)
 - [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)

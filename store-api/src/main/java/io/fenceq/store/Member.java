@@ -16,7 +16,7 @@ public record Member(
         String httpAddress,
         boolean isDraining,
         String placementState) {
-    public static final int MAX_PLACEMENT_STATE_CHARS = 2048;
+    public static final int MAX_PLACEMENT_STATE_CHARS = 20_480;
 
     /** A member without a placement state. */
     public Member(String name, long incarnation, String peerAddress, String httpAddress, boolean isDraining) {

@@ -59,8 +59,8 @@ final class LoadBalancer {
     private static final double LOAD_TOLERANCE = 0.03;
 
     private static final int MAX_TRANSFERS = 32;
-    /** For a saturated broker, which may have to give most of its shards away. Every heartbeat carries its transfers. */
-    private static final int MAX_RELIEF_TRANSFERS = 512;
+    /** For a saturated broker, which may have to give most of its shards away. They must fit into {@link Member#MAX_PLACEMENT_STATE_CHARS}. */
+    static final int MAX_RELIEF_TRANSFERS = 512;
     /** A broker with spare capacity ends one in this many of its costly transfers per period. */
     private static final int RETURN_DIVISOR = 32;
 

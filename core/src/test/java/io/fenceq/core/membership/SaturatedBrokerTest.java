@@ -9,14 +9,18 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.environment.ManualClock;
 import io.fenceq.core.metrics.CoreMetrics;
+import io.fenceq.core.proto.PlacementState;
+import io.fenceq.core.proto.ShardTransfer;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
 import io.fenceq.store.memory.InMemoryCluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -157,6 +161,25 @@ class SaturatedBrokerTest {
         joining.capacity = 90_000;
         runSeconds(90);
         assertTrue(joining.getDemand() > 0.28 * REQUESTS_PER_SECOND, "demand=" + joining.getDemand());
+    }
+
+    /** The store rejects the heartbeats of a broker whose state is longer. The other fields need less than 2,048 characters. */
+    @Test
+    void fitsTheMostTransfersIntoAHeartbeat() {
+        ShardTransfer transfer = ShardTransfer.newBuilder()
+                .setShard(65_535)
+                .setTargetNameHash(-1)
+                .setViewVersion(Long.MAX_VALUE)
+                .build();
+        PlacementState state = PlacementState.newBuilder()
+                .addAllTransfers(Collections.nCopies(LoadBalancer.MAX_RELIEF_TRANSFERS, transfer))
+                .build();
+
+        int charCount = Peer.encode(new Member("broker", 1, "", "", false), false, state)
+                .placementState()
+                .length();
+
+        assertTrue(charCount + 2_048 <= Member.MAX_PLACEMENT_STATE_CHARS, "charCount=" + charCount);
     }
 
     private void startCluster(int seed, double... capacities) {

@@ -23,6 +23,7 @@ public final class NodeJvm {
 
     private static final long MAX_BROKER_HEAP_MEBIBYTES = 3072;
     private static final int MAX_COLLECTOR_THREADS = 8;
+    private static final int MIN_CORES_FOR_DEFAULT_COMPILERS = 4;
 
     private NodeJvm() {}
 
@@ -61,6 +62,9 @@ public final class NodeJvm {
         command.add("-XX:MaxRAMPercentage=" + heapPercentage);
         if (role.equals("broker")) command.add("-XX:ErgoHeapSizeLimit=" + MAX_BROKER_HEAP_MEBIBYTES + "m");
         if (!reservesHeap) command.add("-XX:InitialRAMPercentage=" + heapPercentage / 4);
+        // Each JVM would start compiler threads for all cores, and together they would starve the threads of the tasks.
+        if (coresPerNode < MIN_CORES_FOR_DEFAULT_COMPILERS)
+            command.add("-XX:CICompilerCount=" + Math.max(2, coresPerNode));
         // With less than a core per node, the optimizing compiler would take most of the CPU for the first minutes.
         if (coresPerNode == 0) command.add("-XX:TieredStopAtLevel=1");
         command.addAll(userOptions);

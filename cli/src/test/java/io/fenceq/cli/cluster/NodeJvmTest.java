@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,5 +17,12 @@ class NodeJvmTest {
 
         assertTrue(command.contains("-XX:+UseAdaptiveSizePolicy"), command::toString);
         assertFalse(command.stream().anyMatch(option -> option.contains("MaxGCPauseMillis")), command::toString);
+    }
+
+    @Test
+    void startsOneThreadPerCompilerForANodeWithOneCore() throws IOException {
+        List<String> command = NodeJvm.createJavaCommand(Runtime.getRuntime().availableProcessors(), "broker");
+
+        assertTrue(command.contains("-XX:CICompilerCount=2"), command::toString);
     }
 }

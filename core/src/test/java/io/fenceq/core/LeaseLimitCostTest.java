@@ -7,10 +7,15 @@ import com.google.common.reflect.Reflection;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.ratelimit.PermitSource;
+import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.store.ReadOperation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +44,45 @@ class LeaseLimitCostTest {
         assertEquals(QUEUE_COUNT, leaseAllTasks(broker).size());
 
         assertTrue(requestCount.get() <= shardCount + 16 * QUEUE_COUNT, "requestCount=" + requestCount);
+    }
+
+    /** The brokers answer 1,000 requests for permits a second, so a permit would expire behind those of all other queues. */
+    @Test
+    void leasesFromThousandsOfLimitedQueuesThatGetTheirFirstWorkerAtOnce() {
+        int queueCount = 6_000;
+        var broker = new SingleBroker(BrokerOptions.getDefaults(), 1, /* shardCount= */ 16);
+        PermitSource source = broker.getGateway().createPermitSource(Runnable::run);
+        var pendingRequests = new ArrayDeque<Runnable>();
+        broker.getCore()
+                .getOwners()
+                .get(0)
+                .owner
+                .setPermitSource(Reflection.newProxy(PermitSource.class, (proxy, method, arguments) -> {
+                    if (!method.getName().equals("requestPermits")) return method.invoke(source, arguments);
+                    pendingRequests.add(new FutureTask<>(() -> method.invoke(source, arguments)));
+                    return null;
+                }));
+        for (int index = 0; index < queueCount; index++) {
+            broker.call(
+                    "create_queue {queue: 'queue-%d' ordering_group: 'group-%d' settings {max_leased: 5 lease_millis: 3600000}}"
+                            .formatted(index, index));
+            broker.enqueueTasks("queue-" + index, "account", "charge");
+        }
+        List<ServerFrame> frames = new ArrayList<>();
+        var stream = broker.openStream(frames);
+        stream.onFrame(ClientFrame.newBuilder()
+                .setSubscription(Subscription.newBuilder().addQueues("queue-*").setSessionId(1))
+                .setCredits(queueCount)
+                .build());
+
+        for (int millis = 0; millis < 3 * queueCount; millis++) {
+            if (!pendingRequests.isEmpty()) pendingRequests.remove().run();
+            stream.onFrame(ClientFrame.getDefaultInstance());
+            broker.advanceMillis(1);
+        }
+
+        assertEquals(
+                queueCount, frames.stream().mapToInt(ServerFrame::getTasksCount).sum());
     }
 
     @ParameterizedTest

@@ -21,7 +21,7 @@ final class LeasePermitPool extends PermitPool {
     private boolean isWoken;
 
     LeasePermitPool(LimitedLeases leases, boolean isForSkipped) {
-        super(leases.shard.pools.context, leases.shard.pools.getSource(), isForSkipped);
+        super(leases.shard.pools, isForSkipped);
         this.leases = leases;
     }
 
@@ -76,10 +76,15 @@ final class LeasePermitPool extends PermitPool {
     }
 
     @Override
-    int completeRequest(PermitRequest.Builder request) {
+    void completeRequest(PermitRequest.Builder request) {
         reportNanos = NO_REPORT;
         isWoken = false;
-        return leases.completeRequest(this, request);
+        leases.completeRequest(this, request);
+    }
+
+    @Override
+    int getLimitShard() {
+        return leases.getLedgerShard();
     }
 
     @Override

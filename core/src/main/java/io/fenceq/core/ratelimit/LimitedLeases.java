@@ -27,7 +27,7 @@ final class LimitedLeases {
     /** False once the ledger has answered that a shared limit has only a rate. The leases are then counted, but not reported. */
     boolean isCounted;
 
-    /** The ready tasks of the partition that has last started or ended a lease. */
+    /** The ready tasks of the partition that has last started or ended a lease, weighted by their age if there are several. */
     long readyCount;
 
     private final ShardLeaseLimits.LimitId id;
@@ -171,7 +171,7 @@ final class LimitedLeases {
     }
 
     /** See {@link PermitPool#completeRequest}. */
-    int completeRequest(LeasePermitPool pool, PermitRequest.Builder request) {
+    void completeRequest(LeasePermitPool pool, PermitRequest.Builder request) {
         request.setLimit(limit)
                 .setHolderId(LeaseLedger.toHolderId(shard.tenure.getShard(), pool.isForSkipped))
                 .setSequence(shard.allocateSequence())
@@ -180,6 +180,9 @@ final class LimitedLeases {
                 .setReadyCount(Ints.saturatedCast(readyCount))
                 .setLeasedCount(Math.toIntExact(leasedCount + shard.countEvictedLeases(id)));
         getPool(!pool.isForSkipped).reportUsedPermits();
+    }
+
+    int getLedgerShard() {
         return limit.getSharedName().isEmpty() ? limit.getFirstShard() : Context.CATALOG_SHARD;
     }
 

@@ -42,13 +42,17 @@ abstract class PermitPool {
     int limiterCount;
 
     private final PermitSource source;
+    private final RequestWindow window;
     private final Timers.Timer timer;
     // Both by PartitionLimiter.turn. Those that await a response keep a credit waiting; the suspended ones do not.
     private final NavigableMap<Long, PartitionLimiter> awaitingLimiters = new TreeMap<>();
     private final NavigableMap<Long, PartitionLimiter> suspendedLimiters = new TreeMap<>();
     private final Set<Grant> pendingGrants = new LinkedHashSet<>();
 
+    /** Also set while the request waits in the {@link #window}. */
     private boolean isRequestInFlight;
+
+    private long requestStartNanos;
     private Grant grant = new Grant(0);
     private long retryNanos;
     private long responseWaitNanos = MIN_RESPONSE_WAIT_NANOS;
@@ -67,9 +71,10 @@ abstract class PermitPool {
     // Of earlier grants: they can be returned, but not used.
     private int outdatedCount;
 
-    PermitPool(Context context, PermitSource source, boolean isForSkipped) {
-        this.context = context;
-        this.source = source;
+    PermitPool(PermitPools pools, boolean isForSkipped) {
+        context = pools.context;
+        source = pools.getSource();
+        window = pools.requestWindow;
         this.isForSkipped = isForSkipped;
         timer = context.timers.create(this::advance);
     }
@@ -77,8 +82,10 @@ abstract class PermitPool {
     /** Returns when a request is due although no permit is needed, or {@link #NO_REPORT}. */
     abstract long getReportNanos();
 
-    /** Sets the fields that identify the limit, the holder and the request, and returns the shard of the limit. */
-    abstract int completeRequest(PermitRequest.Builder request);
+    /** Sets the fields that identify the limit, the holder and the request. */
+    abstract void completeRequest(PermitRequest.Builder request);
+
+    abstract int getLimitShard();
 
     abstract void onResponse(PermitRequest request, Optional<PermitResponse> response);
 
@@ -197,7 +204,7 @@ abstract class PermitPool {
     }
 
     private boolean isResponseOverdue() {
-        return isRequestInFlight && context.getNanos() >= grant.requestNanos + responseWaitNanos;
+        return isRequestInFlight && context.getNanos() >= requestStartNanos + responseWaitNanos;
     }
 
     private void advance() {
@@ -206,32 +213,41 @@ abstract class PermitPool {
         } else if (!isRequestInFlight) {
             long requestNanos =
                     demandCount == 0 ? getReportNanos() : Math.min(getReportNanos(), isPersisting ? retryNanos : 0);
-            if (context.getNanos() >= requestNanos) sendRequest();
+            if (context.getNanos() >= requestNanos) startRequest();
             else timer.scheduleBy(requestNanos);
         }
         if (isRequestInFlight ? isResponseOverdue() : !isPersisting) wakeAwaitingLimiters();
         else if (isRequestInFlight && !awaitingLimiters.isEmpty())
-            timer.scheduleBy(grant.requestNanos + responseWaitNanos);
+            timer.scheduleBy(requestStartNanos + responseWaitNanos);
         if (isAvailable()) wakeLimiters(suspendedLimiters, MAX_WAKE_UPS_PER_MILLISECOND);
         if (!suspendedLimiters.isEmpty() && !isResponseOverdue())
             timer.scheduleBy(Math.max(retryNanos, context.getNanos() + MILLISECOND));
     }
 
     /** Asks for twice as many permits as were last used, so that a steady flow needs few round trips. */
-    private void sendRequest() {
+    private void startRequest() {
         long requestedCount = demandCount == 0 ? 0 : Math.max(demandCount, 2L * (grantedCount - unusedCount));
+        isRequestInFlight = true;
+        requestStartNanos = context.getNanos();
+        int limitShard = getLimitShard();
+        window.startRequest(limitShard, () -> sendRequest(limitShard, requestedCount));
+    }
+
+    private void sendRequest(int limitShard, long requestedCount) {
         PermitRequest.Builder builder = PermitRequest.newBuilder()
                 .setReturnedCount(unusedCount + outdatedCount)
                 .setPendingCount(countPendingPermits())
                 .setRequestedCount((int) Math.min(requestedCount, MAX_REQUESTED_COUNT));
-        int limitShard = completeRequest(builder);
+        completeRequest(builder);
         PermitRequest request = builder.build();
         grantedCount = 0;
         unusedCount = 0;
         outdatedCount = 0;
-        isRequestInFlight = true;
         grant = new Grant(context.getNanos());
-        source.requestPermits(limitShard, request, response -> applyResponse(request, response));
+        source.requestPermits(limitShard, request, response -> {
+            window.endRequest(limitShard);
+            applyResponse(request, response);
+        });
     }
 
     private void applyResponse(PermitRequest request, Optional<PermitResponse> response) {

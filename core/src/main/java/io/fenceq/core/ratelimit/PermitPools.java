@@ -16,6 +16,7 @@ public final class PermitPools {
 
     final Context context;
     final RetainedLimiters retainedLimiters;
+    final RequestWindow requestWindow = new RequestWindow();
     private final Map<Key, RatePermitPool> poolsByKey = new HashMap<>();
     private @Nullable PermitSource source;
     private long nextTurn;
@@ -61,8 +62,7 @@ public final class PermitPools {
 
     private RatePermitPool acquirePool(Key key, int bucketShard) {
         RatePermitPool pool = poolsByKey.computeIfAbsent(
-                key,
-                unused -> new RatePermitPool(context, getSource(), key, bucketShard, () -> poolsByKey.remove(key)));
+                key, unused -> new RatePermitPool(this, key, bucketShard, () -> poolsByKey.remove(key)));
         pool.acquire();
         return pool;
     }

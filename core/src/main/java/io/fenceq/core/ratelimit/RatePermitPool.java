@@ -2,7 +2,6 @@ package io.fenceq.core.ratelimit;
 
 import static io.fenceq.core.common.Context.SECOND;
 
-import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.LimitReference;
 import io.fenceq.core.proto.PermitRequest;
@@ -27,8 +26,8 @@ final class RatePermitPool extends PermitPool {
     /** Until then, the bucket may reserve a grant for {@link #holderId}. */
     private long waiterExpiryNanos;
 
-    RatePermitPool(Context context, PermitSource source, PermitPools.Key key, int bucketShard, Runnable removePool) {
-        super(context, source, key.isForSkipped());
+    RatePermitPool(PermitPools pools, PermitPools.Key key, int bucketShard, Runnable removePool) {
+        super(pools, key.isForSkipped());
         limit = key.limit();
         this.bucketShard = bucketShard;
         this.removePool = removePool;
@@ -69,8 +68,12 @@ final class RatePermitPool extends PermitPool {
     }
 
     @Override
-    int completeRequest(PermitRequest.Builder request) {
+    void completeRequest(PermitRequest.Builder request) {
         request.setLimit(limit).setHolderId(holderId).setSequence(++sequence);
+    }
+
+    @Override
+    int getLimitShard() {
         return bucketShard;
     }
 

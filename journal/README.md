@@ -47,6 +47,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Rate limits](rate-limits.md) | One limit over many partitions and queues |
 | [Fairness keys](fairness-keys.md) | Turns within a queue, also from a backlog on disk |
 | [Turns by age](turns-by-age.md) | One order for selectors, partitions and owners, in which a miss loses no position |
+| [The waits in `chaos`](chaos-waits.md) | Why old tasks waited for minutes, and what saturated CPUs still cost |
 | [Priorities](priorities.md) | Urgent queues first, and inheritance along an ordering key |
 | [Concurrency limits](concurrency-limits.md) | An exact limit on leased tasks over all partitions |
 | [Overload](overload.md) | The earlier designs of admission control |

@@ -37,3 +37,5 @@ Matching tasks with streams and polls. The [journal](../../README.md) lists the 
 - [Backlogs got unequal shares of busy workers](unequal-shares-of-backlogs.md)
 - [The shares of a shared limit oscillated](shared-permits-oscillate.md)
 - [Signals made a poll's response exceed its limit](signals-enlarge-poll-response.md)
+- [Old tasks of a limited queue of low priority waited for minutes](young-tasks-hide-a-backlog.md)
+- [Thousands of limited queues got no lease from their first worker](permit-requests-without-a-bound.md)

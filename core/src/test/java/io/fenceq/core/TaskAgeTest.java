@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The waits and shares of queues whose worker handles one task per step, and so is the bottleneck. */
@@ -114,6 +115,67 @@ class TaskAgeTest {
         assertEquals(2_400 / 8.0, leasedQueues.count("bank.low0"), 5);
     }
 
+    enum YoungTask {
+        IDLE_FAIRNESS_KEY,
+        INHERITING,
+        SUCCESSOR
+    }
+
+    /** The backlog has half of the turns, and its young tasks take up to half of those. */
+    @ParameterizedTest
+    @EnumSource(YoungTask.class)
+    void givesTurnsByAgeToABacklogThatYoungTasksPass(YoungTask type) {
+        for (String queue : createQueues("bank.standing", 40, "")) enqueueTasks(queue, 50);
+        createQueues("bank.stalled", 1, "");
+        createQueues("urgent", 1, "priority: 9");
+        broker.advanceMillis(1_000);
+        startWorker(List.of("bank.*"));
+        for (int index = 0; index < 200; index++) {
+            enqueueTask("bank.stalled0", "", type == YoungTask.IDLE_FAIRNESS_KEY ? "batch" : "");
+            // Each task of this key becomes ready at the completion of its predecessor.
+            if (type == YoungTask.SUCCESSOR && index % 8 == 0) enqueueTask("bank.stalled0", "account", "");
+        }
+        List<String> backlog = enqueueStepsByTaskKey.keySet().stream()
+                .filter(taskKey -> Integer.parseInt(taskKey.substring("task-".length())) >= 40 * 50)
+                .toList();
+        broker.advanceMillis(1_000);
+
+        for (int index = 0; index < 4 * 200; index++) {
+            if (index % 8 == 0 && type == YoungTask.IDLE_FAIRNESS_KEY) enqueueTask("bank.stalled0", "", "live");
+            if (index % 8 == 0 && type == YoungTask.INHERITING) {
+                enqueueTask("bank.stalled0", "account" + index, "");
+                enqueueTask("urgent0", "account" + index, "");
+            }
+            runStep(/* hasFreeSlot= */ true);
+        }
+
+        assertEquals(
+                0, backlog.stream().filter(enqueueStepsByTaskKey::containsKey).count());
+    }
+
+    /** The worker leases 1,000 tasks in 20 s, and each live queue always has one. */
+    @ParameterizedTest(name = "backlogTaskCount={0}")
+    @CsvSource({"1000, 200, 300", "3000, 5, 20"})
+    void givesTurnsByAgeAfter20SecondsOnlyToAShortBacklog(int backlogTaskCount, int minLeaseCount, int maxLeaseCount) {
+        createQueues("bank.stalled", 1, "");
+        List<String> queues = createQueues("bank.live", 40, "");
+        startWorker(List.of("bank.*"));
+        enqueueTasks("bank.stalled0", backlogTaskCount);
+        for (String queue : queues) enqueueTasks(queue, 2);
+        int leaseCount = 0;
+
+        for (int index = 0; index < 35 * STEPS_PER_SECOND; index++) {
+            runStep(/* hasFreeSlot= */ index % 10 == 0);
+            for (String queue : leasedQueues) {
+                if (queues.contains(queue)) enqueueTasks(queue, 1);
+                else if (index >= 25 * STEPS_PER_SECOND) leaseCount++;
+            }
+            leasedQueues.clear();
+        }
+
+        assertTrue(minLeaseCount <= leaseCount && leaseCount <= maxLeaseCount, "leaseCount=" + leaseCount);
+    }
+
     private List<String> createQueues(String prefix, int count, String settings) {
         List<String> queues =
                 IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
@@ -131,13 +193,17 @@ class TaskAgeTest {
     }
 
     private void enqueueTasks(String queue, int count) {
-        for (int index = 0; index < count; index++) {
-            String taskKey = "task-" + taskCount++;
-            Request.Builder request = Request.newBuilder();
-            request.getEnqueueTaskBuilder().setQueue(queue).setTaskKey(taskKey).setPayload(ByteString.EMPTY);
-            assertTrue(broker.await(broker.submit(request.build())).hasEnqueueTask());
-            enqueueStepsByTaskKey.put(taskKey, step);
-        }
+        for (int index = 0; index < count; index++) enqueueTask(queue, "", "");
+    }
+
+    private void enqueueTask(String queue, String orderingKey, String fairnessKey) {
+        String taskKey = "task-" + taskCount++;
+        Request.Builder request = Request.newBuilder();
+        request.getEnqueueTaskBuilder().setQueue(queue).setTaskKey(taskKey).setPayload(ByteString.EMPTY);
+        if (!orderingKey.isEmpty()) request.getEnqueueTaskBuilder().setOrderingKey(orderingKey);
+        if (!fairnessKey.isEmpty()) request.getEnqueueTaskBuilder().setFairnessKey(fairnessKey);
+        assertTrue(broker.await(broker.submit(request.build())).hasEnqueueTask());
+        enqueueStepsByTaskKey.put(taskKey, step);
     }
 
     /** An unused slot does not accumulate. */

@@ -116,6 +116,28 @@ class LeaseLimitScenarioTest {
         assertTrue(handledPartitions.count(0) >= 80 && handledPartitions.count(1) >= 15, handledPartitions::toString);
     }
 
+    @Test
+    void givesMorePermitsToThePartitionWithTheOlderBacklog() {
+        scenario.createQueueWithTasks(PAYOUTS, 2, createLimit(false, 12), 0);
+        for (int partition : List.of(0, 1)) {
+            scenario.scheduler.runFor(25 * SECOND);
+            IntStream.iterate(0, index -> index + 1)
+                    .mapToObj(index -> "payee" + index)
+                    .filter(key -> Partitioning.getPartition(key, 2) == partition)
+                    .limit(150)
+                    .forEach(key -> {
+                        Request.Builder enqueue = Scenario.createEnqueue(key, key);
+                        enqueue.getEnqueueTaskBuilder().setQueue(PAYOUTS);
+                        scenario.callSuccessfully(enqueue);
+                    });
+        }
+        startWorker(PAYOUTS, 30, 100);
+
+        scenario.runUntil(() -> handledQueues.size() >= 120);
+
+        assertTrue(handledPartitions.count(0) >= 80 && handledPartitions.count(1) >= 10, handledPartitions::toString);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void servesLimitedQueueOfLowPriorityWhileCommitsAreSlowAndSlotsAreScarce(boolean isShared) {

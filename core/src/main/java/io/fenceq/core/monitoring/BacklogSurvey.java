@@ -103,7 +103,7 @@ final class BacklogSurvey {
                 long oldestReadyMillis = partition.readyTasks.findOldestReadyMillis();
                 if (oldestReadyMillis < 0) {
                     cost += PAGE_READ_COST;
-                    if (isSecondPass) oldestReadyMillis = partition.readyTasks.findLastLeasedAgeMillis();
+                    if (isSecondPass) oldestReadyMillis = partition.readyTasks.estimateBacklogAgeMillis();
                 }
                 hasMissingPages |= oldestReadyMillis < 0;
                 sum.addPartition(partition, oldestReadyMillis);

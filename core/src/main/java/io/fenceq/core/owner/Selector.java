@@ -1,7 +1,6 @@
 package io.fenceq.core.owner;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
-import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -26,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Selector {
     private static final int MAX_COUNTED_PARTITIONS = 16;
+    private static final int MAX_SAMPLED_PARTITIONS = 256;
 
     /** The subscriptions that one change of the tasks may visit. The timer reaches the others. */
     private static final int MAX_VISITED_SUBSCRIPTIONS = 4;
@@ -38,9 +38,6 @@ final class Selector {
 
     /** Younger tasks get no turns by age, so a partition that keeps up needs no position in that order. */
     private static final long MIN_AGE_NANOS = 100 * MILLISECOND;
-
-    /** Older tasks are a standing backlog, which must not take half of the turns for as long as it lasts. */
-    private static final long MAX_AGE_NANOS = 20 * SECOND;
 
     private static final int LOADS_WITHOUT_READY_PARTITION = 8;
     private static final long LOAD_RETRY_DELAY_NANOS = 10 * MILLISECOND;
@@ -59,7 +56,7 @@ final class Selector {
     /** Like {@link #readyPartitions}, for slow store groups. All have the priority 0. */
     private final TurnOrder<QueuePartition> slowPartitions;
 
-    private final long creationNanos;
+    private final StandingBacklog standingBacklog;
 
     /** Partitions that have ready tasks, but await an index page. */
     private final Set<QueuePartition> loadingPartitions = new ObjectLinkedOpenHashSet<>(2);
@@ -85,7 +82,7 @@ final class Selector {
         this.dispatcher = dispatcher;
         readyPartitions = new TurnOrder<>(dispatcher.context::getNanos);
         slowPartitions = new TurnOrder<>(dispatcher.context::getNanos);
-        creationNanos = dispatcher.context.getNanos();
+        standingBacklog = new StandingBacklog(dispatcher.context.getNanos());
         fanOutTimer = dispatcher.context.timers.create(this::widenFanOut);
         loadTimer = dispatcher.context.timers.create(() -> dispatcher.markChanged(this));
     }
@@ -252,18 +249,27 @@ final class Selector {
         loadEvictedPartitions(isLastTask ? loadCount : Math.min(loadCount, countRetainablePartitions()));
     }
 
-    /**
-     * Returns the age of the task that {@code partition} has just leased, or 0 if it gets no turns by age. A backlog that is older
-     * than this selector has had no workers, and counts as standing.
-     */
+    /** Returns the age of the oldest tasks of {@code partition}, which has just leased one, or 0 if it gets no turns by age. */
     long findAgeNanos(QueuePartition partition) {
-        long ageNanos = partition.readyTasks.findLastLeasedAgeMillis() * MILLISECOND;
-        long maxAgeNanos = Math.min(MAX_AGE_NANOS, dispatcher.context.getNanos() - creationNanos);
-        return ageNanos >= MIN_AGE_NANOS && ageNanos <= maxAgeNanos ? ageNanos : 0;
+        long ageNanos = partition.readyTasks.estimateBacklogAgeMillis() * MILLISECOND;
+        if (ageNanos < MIN_AGE_NANOS) return 0;
+        return standingBacklog.includesTasks(partition, ageNanos, dispatcher.context.getNanos(), this::estimateBacklog)
+                ? 0
+                : ageNanos;
+    }
+
+    /** Extrapolates the ready tasks of a sample of the partitions. The backlog of evicted queues is unknown. */
+    private long estimateBacklog() {
+        if (!evictedQueues.isEmpty()) return Long.MAX_VALUE;
+        long taskCount = 0;
+        for (QueuePartition partition : Iterables.limit(readyPartitions, MAX_SAMPLED_PARTITIONS))
+            taskCount += partition.countTasks(TaskState.READY);
+        return taskCount * Math.max(MAX_SAMPLED_PARTITIONS, readyPartitions.size()) / MAX_SAMPLED_PARTITIONS;
     }
 
     /** Moves {@code partition} behind the others, and returns its wait for this turn. {@code ageNanos} is from {@link #findAgeNanos}. */
     long recordTurn(QueuePartition partition, long ageNanos) {
+        standingBacklog.recordLease(dispatcher.context.getNanos());
         return getPartitions(dispatcher.isSlow(partition))
                 .recordTurn(partition, ageNanos > 0 ? dispatcher.context.getNanos() - ageNanos : TurnOrder.NO_AGE);
     }

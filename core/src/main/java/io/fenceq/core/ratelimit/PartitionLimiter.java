@@ -109,7 +109,7 @@ public final class PartitionLimiter {
         return true;
     }
 
-    /** Call before each attempt to lease a task, and at the end of a lease. The partitions of a queue divide its limit on leased tasks by their backlogs. */
+    /** Call before each attempt to lease a task, and at the end of a lease. The partitions of a queue divide its limit on leased tasks by their backlogs, which {@code readyCount} weights by age. */
     public void setReadyCount(long readyCount) {
         for (PermitPool pool : pools) {
             if (pool instanceof LeasePermitPool leasePool) leasePool.setReadyCount(readyCount);

@@ -35,6 +35,10 @@ final class FairTasks {
     /** No key has had a later round. */
     private long maxRound;
 
+    // The earliest ready times among the leases of the current round, and of the one before it.
+    private long minReadyMillis = Long.MAX_VALUE;
+    private long previousMinReadyMillis = Long.MAX_VALUE;
+
     FairTasks(QueuePartition partition, ReadyIndex allTasks) {
         this.partition = partition;
         index = new ReadyIndex(partition, RowKeys.FAIR_READY);
@@ -103,6 +107,8 @@ final class FairTasks {
         // Whatever the cache still has is then in the past.
         currentRound = Math.max(currentRound, maxRound);
         gaps.clear();
+        minReadyMillis = Long.MAX_VALUE;
+        previousMinReadyMillis = Long.MAX_VALUE;
     }
 
     /** One of {@code unrankedCount} unranked tasks leaves without a turn, so the last of their rounds becomes vacant. */
@@ -130,7 +136,15 @@ final class FairTasks {
     void advanceRound(long round) {
         if (round <= currentRound) return;
         currentRound = round;
+        previousMinReadyMillis = minReadyMillis;
+        minReadyMillis = Long.MAX_VALUE;
         gaps.onRoundStarted();
+    }
+
+    /** Records a lease of the current round. Returns the ready time of the key with the oldest backlog, which has a lease in each round. */
+    long recordReadyTime(long readyMillis) {
+        minReadyMillis = Math.min(minReadyMillis, readyMillis);
+        return Math.min(minReadyMillis, previousMinReadyMillis);
     }
 
     void decode(FairTasksRecord record) {

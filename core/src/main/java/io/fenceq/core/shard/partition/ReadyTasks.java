@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.IndexEntry;
@@ -39,14 +40,19 @@ public final class ReadyTasks implements Preloadable {
     /** A poll fails if its pull is not answered within 5 s after its wait. */
     private static final long MAX_POLL_WAIT_NANOS = 3_000 * MILLISECOND;
 
+    /** Older backlogs divide a limit on leased tasks by their lengths alone. */
+    private static final long MAX_AGE_WEIGHT = 60;
+
+    private static final int LEASES_PER_BACKLOG_TIME = 4;
+
     private final Partitions partitions;
     private final QueuePartition partition;
     private final ReadyIndex allTasks;
     /** The result of {@link #getFirstReadyNanos} while no index page is in memory. */
     private long cachedFirstReadyNanos = UNKNOWN_READY_TIME;
 
-    /** The shard time at which the task that was leased last became ready, or {@link #UNKNOWN_READY_TIME}. */
-    private long lastLeasedReadyMillis = UNKNOWN_READY_TIME;
+    /** The shard time at which the oldest tasks became ready, as recent leases show it, or {@link #UNKNOWN_READY_TIME}. */
+    private long backlogReadyMillis = UNKNOWN_READY_TIME;
 
     /** The task that was taken last from {@link #allTasks}, and whether it turned out to have a rank. */
     private long unrankedTurnTaskId;
@@ -128,7 +134,7 @@ public final class ReadyTasks implements Preloadable {
         PagedIndex index = readyIndex.getEntries();
         Permit permit = null;
         if (partition.hasRateLimit() && index.peekFirst() != null) {
-            getLimiter().setReadyCount(countTasks());
+            getLimiter().setReadyCount(computeWeightedCount());
             permit = getLimiter()
                     .tryAcquirePermit(
                             Math.min(countTasks(), grant.getPull().getCredits()),
@@ -139,7 +145,7 @@ public final class ReadyTasks implements Preloadable {
         if (index.needsPage()) index.loadPage(this::notifyListener);
         if (pointer == null) return false;
         recordTurn(readyIndex, pointer);
-        lastLeasedReadyMillis = pointer.readyMillis();
+        updateBacklogTime(readyIndex, pointer.readyMillis());
         cachedFirstReadyNanos = UNKNOWN_READY_TIME;
         if (RecordCopies.hasCopy(pointer)) {
             if (bodyReadAhead == null) bodyReadAhead = new BodyReadAhead(partitions.storage, partition.getQueueId());
@@ -170,13 +176,13 @@ public final class ReadyTasks implements Preloadable {
     }
 
     /**
-     * Returns the time since the task that was leased last became ready, or -1 if there is none. It approximates {@link
-     * #findOldestReadyMillis} while workers lease the tasks as fast as the index pages arrive.
+     * Returns how long the oldest tasks have been ready, as recent leases show it, or -1 before the first lease. Unlike {@link
+     * #findOldestReadyMillis}, it needs no index page.
      */
-    public long findLastLeasedAgeMillis() {
-        if (lastLeasedReadyMillis == UNKNOWN_READY_TIME || !partitions.operations.isShardOpen()) return -1;
+    public long estimateBacklogAgeMillis() {
+        if (backlogReadyMillis == UNKNOWN_READY_TIME || !partitions.operations.isShardOpen()) return -1;
         ShardStorage storage = partitions.storage;
-        return computeAgeMillis(storage.tenure.toBrokerNanos(lastLeasedReadyMillis), storage.context.getNanos());
+        return computeAgeMillis(storage.tenure.toBrokerNanos(backlogReadyMillis), storage.context.getNanos());
     }
 
     /** Returns when the task with the lowest ID became ready, {@link #NO_READY_TASK} or {@link #UNKNOWN_READY_TIME}. */
@@ -260,7 +266,7 @@ public final class ReadyTasks implements Preloadable {
     }
 
     void onLimitedLeaseEnded() {
-        if (limiter != null) limiter.setReadyCount(countTasks());
+        if (limiter != null) limiter.setReadyCount(computeWeightedCount());
         partitions.leaseLimits.endLease(partition.getDescriptor());
         if (limiter != null) limiter.wakeIfStalled();
     }
@@ -353,6 +359,22 @@ public final class ReadyTasks implements Preloadable {
         if (fairTasks == null || countFairTasks() == 0) return;
         if (index.equals(fairTasks.index)) fairTasks.advanceRound(pointer.dueMillis());
         else if (index.equals(allTasks)) fairTasks.unrankedTasks.recordTurn();
+    }
+
+    /** Young tasks pass a backlog, and must not hide it: those of idle fairness keys, inheriting ones, and successors with low IDs. */
+    private void updateBacklogTime(ReadyIndex index, long readyMillis) {
+        if (fairTasks != null && index.equals(fairTasks.index))
+            backlogReadyMillis = fairTasks.recordReadyTime(readyMillis);
+        else if (backlogReadyMillis == UNKNOWN_READY_TIME || readyMillis < backlogReadyMillis || countTasks() == 1)
+            backlogReadyMillis = readyMillis;
+        else if (index.equals(allTasks) || countFairTasks() + countUnrankedTasks() == 0)
+            backlogReadyMillis += (readyMillis - backlogReadyMillis) / LEASES_PER_BACKLOG_TIME;
+    }
+
+    /** Returns the number of ready tasks times their age in seconds. By the number alone, a backlog whose leases go to younger tasks would never drain. */
+    private long computeWeightedCount() {
+        if (countTasks() <= 1) return countTasks();
+        return countTasks() * Longs.constrainToRange(estimateBacklogAgeMillis() / 1_000, 1, MAX_AGE_WEIGHT);
     }
 
     private ReadyIndex getRankedIndex(TaskRow task) {

@@ -6,6 +6,8 @@ import type { ClientSettings } from "./options.js";
 import type { BrokerIdentity, EnqueueTaskRequest, QueueShards, Request, ServerFrame, ShardOwners } from "./protocol.js";
 
 const IDLE_TIMEOUT_MILLIS = 60_000;
+/** The broker measures a frame's delay against earlier ones, less 1% of the time between them for clock drift. */
+const MAX_FRAME_INTERVAL_MILLIS = 5_000;
 const MAX_CACHED_QUEUES = 200_000;
 
 interface OwnerConnection {
@@ -90,11 +92,10 @@ export class RequestRouter {
 
   private createConnection(onTick: () => void): BrokerConnection {
     let mustRequestHints = false;
-    // The broker measures the delay of later frames against the first one.
-    let mustSendFirstFrame = false;
+    let millisUntilNextFrame = 0;
     const connection: BrokerConnection = new BrokerConnection(this.settings, this.openLink, {
       onStreamReady: ({ clusterId }) => {
-        mustSendFirstFrame = true;
+        millisUntilNextFrame = 0;
         mustRequestHints = this.settings.directRouting;
         if (this.clusterId !== undefined && this.clusterId !== clusterId) this.onClusterChanged();
         this.clusterId = clusterId;
@@ -102,9 +103,9 @@ export class RequestRouter {
       fillFrame: (frame) => {
         frame.requestsRouteHints = mustRequestHints;
         mustRequestHints &&= frame.requests.length === 0;
-        const isFirstFrame = mustSendFirstFrame;
-        mustSendFirstFrame = false;
-        return isFirstFrame;
+        const isDue = millisUntilNextFrame <= 0;
+        if (isDue || frame.requests.length > 0) millisUntilNextFrame = MAX_FRAME_INTERVAL_MILLIS;
+        return isDue;
       },
       onFrame: (frame) => this.recordHints(frame),
       hasOtherReadyConnection: () =>
@@ -112,6 +113,8 @@ export class RequestRouter {
           (other) => other !== connection && other.isReady,
         ),
       onTick: () => {
+        millisUntilNextFrame -= TICK_MILLIS;
+        if (millisUntilNextFrame <= 0) connection.scheduleFlush();
         this.rerouteUnsentRequests(connection);
         onTick();
       },

@@ -5,6 +5,7 @@ import { setImmediate as waitForIteration } from "node:timers/promises";
 import { BrokerConnection } from "../dist/broker-connection.js";
 import { resolveClientOptions } from "../dist/options.js";
 import { ServerFrame } from "../dist/protocol.js";
+import { RequestRouter } from "../dist/request-router.js";
 
 const TICK_MILLIS = 125;
 const MAX_TICKS_BEFORE_RETURN = 82;
@@ -47,6 +48,30 @@ function waitForNewStream(context, streams, current) {
   }
   return streams[streamCount];
 }
+
+test("an idle producer sends its time every five seconds", async (context) => {
+  context.mock.timers.enable({ apis: ["setInterval"] });
+  const frames = [];
+  let deliverFrame;
+  const openLink = (address, listener) => {
+    deliverFrame = (frame) => listener.onFrame(ServerFrame.create(frame));
+    return { send: (frame) => frames.push(frame), close() {} };
+  };
+  const router = new RequestRouter(resolveClientOptions({ addresses: ["home:1"] }), openLink, () => undefined);
+  context.after(() => router.close());
+  router.send({ request: {}, byteCount: 1, deadlineMillis: Infinity, onResponse() {} });
+  deliverFrame({});
+  await waitForIteration();
+  deliverFrame({ responses: [{ id: frames.pop().requests[0].id }] });
+
+  for (let millis = 0; millis < 16_000; millis += TICK_MILLIS) {
+    deliverFrame({});
+    context.mock.timers.tick(TICK_MILLIS);
+    await waitForIteration();
+  }
+
+  assert.equal(frames.length, 3);
+});
 
 test("a stopping broker carries the requests until the next one answers", async (context) => {
   const { connection, streams } = connect(context);

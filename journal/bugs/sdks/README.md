@@ -20,6 +20,7 @@ The Java and TypeScript SDKs, and the HTTP and gRPC servers. The [journal](../..
 - [A shutdown during an outage stranded tasks](shutdown-in-outage.md)
 - [A worker of a slow broker joined another cluster](slow-broker-hint-unchecked.md)
 - [A worker on a slow link held tasks without running them](worker-on-slow-link.md)
+- [After an idle period, a delayed copy of an enqueue ran the task again](idle-stream-hides-delay.md)
 - [An outbox row overtook a refused row of another ordering group](outbox-order-across-groups.md)
 - [The outbox enqueued rows of a standby, and rows that a synchronous standby lacked](outbox-and-standbys.md)
 - [The outbox enqueued a deleted row after a relay was closed](outbox-refusal-beside-closing-relay.md)

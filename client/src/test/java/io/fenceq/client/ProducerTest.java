@@ -910,6 +910,23 @@ class ProducerTest {
                         .toList());
     }
 
+    /** The broker takes 1% of the time between two frames for clock drift, so a long interval would hide a delay. */
+    @Test
+    void sendsItsTimeEveryFiveSecondsWhileIdle() {
+        enqueue("q", "a", "a");
+        ScriptedStream stream = getStream();
+        stream.accept(stream.takeRequest());
+
+        for (int count = 0; count < 160; count++) {
+            environment.advance(100);
+            stream.deliver(ServerFrame.newBuilder());
+        }
+
+        assertEquals(
+                List.of(0L, 5_000L, 10_000L, 15_000L),
+                stream.frames.stream().map(ClientFrame::getWorkerTimeMillis).toList());
+    }
+
     @Test
     void sendsNoSecondCopyWhileEarlierRequestsAreAnswered() {
         for (int index = 0; index < 25; index++) enqueue("q", "task", "key-" + index);

@@ -25,6 +25,9 @@ final class RequestRouter {
     static final int UNKNOWN_PARTITION = -1;
     private static final long IDLE_TIMEOUT_MILLIS = 60_000;
 
+    /** The broker measures a frame's delay against earlier ones, less 1% of the time between them for clock drift. */
+    private static final long MAX_FRAME_INTERVAL_MILLIS = 5_000;
+
     private final ClientEnvironment environment;
     private final ConnectionSettings settings;
     private final Runnable onClusterChanged;
@@ -104,13 +107,16 @@ final class RequestRouter {
         final BrokerConnection connection = new BrokerConnection(environment, settings, () -> ++lastRequestId, this);
         private boolean mustRequestHints;
 
-        /** The broker measures the delay of later frames against the first one. */
-        private boolean mustSendFirstFrame;
+        private long millisUntilNextFrame;
 
         /** No request waits for this connection while another one is ready. */
         @Override
         public void onTick() {
-            if (connection.isReady()) return;
+            if (connection.isReady()) {
+                millisUntilNextFrame -= BrokerConnection.TICK_MILLIS;
+                if (millisUntilNextFrame <= 0) connection.scheduleFlush();
+                return;
+            }
             BrokerConnection fallback = selectFallback();
             if (fallback.isReady()) connection.moveUnsentRequests(fallback);
         }
@@ -125,7 +131,7 @@ final class RequestRouter {
 
         @Override
         public void onStreamReady(ServerFrame firstFrame) {
-            mustSendFirstFrame = true;
+            millisUntilNextFrame = 0;
             mustRequestHints = settings.usesDirectRouting();
             if (clusterId != null && clusterId != firstFrame.getClusterId()) onClusterChanged.run();
             clusterId = firstFrame.getClusterId();
@@ -137,9 +143,9 @@ final class RequestRouter {
                 mustRequestHints = false;
                 frame.setRequestsRouteHints(true);
             }
-            boolean isFirstFrame = mustSendFirstFrame;
-            mustSendFirstFrame = false;
-            return isFirstFrame;
+            boolean isDue = millisUntilNextFrame <= 0;
+            if (isDue || frame.getRequestsCount() > 0) millisUntilNextFrame = MAX_FRAME_INTERVAL_MILLIS;
+            return isDue;
         }
 
         @Override

@@ -46,6 +46,7 @@ The figures are the longest waits in `CatchUpTest`, on one seed: 400 Zipf queues
 | Three quarters | 700 ms | 3.7 s | 4.0 s |
 
 What remains are single calls of light queues. One that is refused near the end of the stall backs off for up to 2 s, because the retry budget is used up.
+So in the Java and TypeScript SDKs, each accepted enqueue now ends the backoff of the oldest refused one (`RefusedCalls`). The model does not have that.
 
 ## Cost
 

@@ -2,6 +2,7 @@ import type { Exchange } from "./broker-stream.js";
 import { EnqueueWindow, isSampled, type WindowCall } from "./enqueue-windows.js";
 import { createProblem, findWaitingQuery, type EnqueueTaskRequest, type Operation, type Problem } from "./protocol.js";
 import type { Request, Response } from "./protocol.js";
+import { MIN_BACKOFF_MILLIS, RefusedCalls } from "./refused-calls.js";
 import { findFirstTask, type RequestRouter } from "./request-router.js";
 import { drawRetryDelayMillis, RetryPolicy } from "./retry-policy.js";
 import { createUnorderedCallOrder, type PendingEnqueue, type TaskPosition } from "./task-position.js";
@@ -35,6 +36,7 @@ export type CallCallback = (response: Response, mayBeApplied: boolean) => void;
  */
 export class RetryingCaller {
   private readonly retryPolicy = new RetryPolicy();
+  private readonly refusedCalls = new RefusedCalls();
   /** By `formatDestination`. */
   private readonly windowsByDestination = new Map<string, EnqueueWindow>();
 
@@ -77,7 +79,7 @@ export class RetryingCaller {
       if (mayBeApplied || (retryCount === 0 && isSampled(task.taskKey))) window.sendCall(windowCall);
       else window.submitCall(windowCall, retryCount > 0);
     };
-    const scheduleRetry = (isStreamLost: boolean) => {
+    const scheduleRetry = (problem: Problem, isStreamLost: boolean) => {
       let delayMillis = 0;
       // While other calls wait for the window, a retry only takes the turn of one of them, so it needs no budget.
       if (!isStreamLost && window?.hasWaitingCalls()) delayMillis = drawRetryDelayMillis(retryCount++);
@@ -85,6 +87,8 @@ export class RetryingCaller {
       if (getTimeMillis() + delayMillis >= deadlineMillis) return false;
       exchange.deadlineMillis = deadlineMillis;
       if (isStreamLost) sendPermitted();
+      else if (task && problem.code === "OVERLOADED" && delayMillis >= MIN_BACKOFF_MILLIS)
+        this.refusedCalls.scheduleRetry(delayMillis, deadlineMillis, send);
       else schedule(delayMillis, send);
       return true;
     };
@@ -98,13 +102,14 @@ export class RetryingCaller {
       }
       if (!problem) {
         this.retryPolicy.recordSuccess();
+        if (task) this.refusedCalls.retryOldestCall();
         callback(response, true);
         return;
       }
       mayBeApplied ||= problem.code === "OUTCOME_UNKNOWN" || isPartlyApplied(response);
       // A repair is not idempotent: its repeat could also retry or redrive the task's next failure.
       const isUnsafe = mayBeApplied && call.operation.startsWith("repair");
-      if (!problem.retryable || isUnsafe || pipelinedCall || !scheduleRetry(isStreamLost)) fail(problem);
+      if (!problem.retryable || isUnsafe || pipelinedCall || !scheduleRetry(problem, isStreamLost)) fail(problem);
     };
     const exchange: Exchange = {
       request,

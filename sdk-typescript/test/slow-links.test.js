@@ -183,6 +183,31 @@ test("under a lasting overload, no enqueue is sent too late for its response", a
   assert.ok(confirmedCount > 0.98 * acceptedCount, `confirmedCount=${confirmedCount}`);
 });
 
+test("each accepted enqueue ends the backoff of the oldest refused one", async (context) => {
+  const brokers = new ScriptedBrokers(createManualClock(context));
+  const producer = new Producer(SETTINGS, brokers.openLink);
+  const confirmedIndexes = new Set();
+  const enqueueTask = (index) =>
+    producer.enqueueTask(`queue${index}`, { taskKey: "task", payload: "" }).then(() => confirmedIndexes.add(index));
+  const answerRequests = async (durationMillis, response) => {
+    const stream = await brokers.advanceTime(durationMillis);
+    stream.deliver({ responses: stream.requests.splice(0).map(({ id }) => ({ id, ...response })) });
+  };
+  // These calls use up the retry budget.
+  for (let index = 0; index < 3_000; index++) {
+    if (index === 50) await brokers.advanceTime(1);
+    enqueueTask(index);
+  }
+  for (let step = 0; step < 6; step++) await answerRequests(100, { problem: createProblem("OVERLOADED", "") });
+
+  enqueueTask(-1);
+  for (let step = 0; step < 100; step++) await answerRequests(1, { enqueueTask: {} });
+
+  // The first calls have received the tokens that time has added since.
+  for (let index = 10; index < 50; index++) assert.ok(confirmedIndexes.has(index), `index=${index}`);
+  assert.ok(!confirmedIndexes.has(2_999));
+});
+
 test("the oldest enqueues are confirmed before their timeout after an outage", async (context) => {
   const { brokers, enqueueTask } = createProducer(context);
   let randomState = 1;

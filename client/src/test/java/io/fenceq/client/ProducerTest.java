@@ -154,6 +154,30 @@ class ProducerTest {
         assertTrue(sentCount < 50, "sentCount=" + sentCount);
     }
 
+    /** Each queue has one call, and they use up the retry budget. */
+    @Test
+    void endsTheBackoffOfTheOldestRefusedEnqueueAtEachSuccess() {
+        List<CompletableFuture<EnqueueTaskResponse>> results = new ArrayList<>();
+        for (int index = 0; index < 3_000; index++) {
+            if (index == 50) environment.advance(1);
+            results.add(enqueue("queue" + index, "task", "key" + index));
+        }
+        for (int step = 0; step < 6; step++) {
+            getStream().takeRequests().forEach(request -> getStream().refuse(request, ErrorCode.OVERLOADED));
+            environment.advance(100);
+        }
+
+        enqueue("other", "charge", "account");
+        for (int step = 0; step < 100; step++) {
+            getStream().takeRequests().forEach(getStream()::accept);
+            environment.advance(1);
+        }
+
+        // The first calls have received the tokens that time has added since.
+        assertTrue(results.subList(10, 50).stream().allMatch(CompletableFuture::isDone));
+        assertFalse(results.get(results.size() - 1).isDone());
+    }
+
     @Test
     void reportsTheBrokersRefusalForThrottledEnqueues() {
         producer = ClientAssembly.createProducer(environment, OPTIONS.withCallTimeout(Duration.ofMillis(400)));

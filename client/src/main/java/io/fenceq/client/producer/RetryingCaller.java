@@ -46,12 +46,14 @@ final class RetryingCaller {
     private final RequestRouter router;
     private final RetryPolicy retryPolicy;
     private final EnqueueWindows windows;
+    private final RefusedCalls refusedCalls;
 
     RetryingCaller(ClientEnvironment environment, RequestRouter router) {
         this.environment = environment;
         this.router = router;
         this.retryPolicy = new RetryPolicy(environment);
         this.windows = new EnqueueWindows(environment);
+        this.refusedCalls = new RefusedCalls(environment);
     }
 
     void call(Request.Builder request, long deadlineMillis, Callback callback) {
@@ -125,7 +127,7 @@ final class RetryingCaller {
         }
 
         @Override
-        boolean scheduleRetry(boolean isStreamLost) {
+        boolean scheduleRetry(Problem problem, boolean isStreamLost) {
             return false;
         }
     }
@@ -230,6 +232,7 @@ final class RetryingCaller {
             updateWindow(problem);
             if (problem == null) {
                 retryPolicy.recordSuccess();
+                if (isEnqueue()) refusedCalls.retryOldestCall();
                 callback.onResult(response, true);
             } else {
                 handleProblem(problem, isStreamLost);
@@ -254,16 +257,19 @@ final class RetryingCaller {
             mayBeApplied |= problem.getCode() == ErrorCode.OUTCOME_UNKNOWN;
             // A repair is not idempotent: its repeat could also retry or redrive the task's next failure.
             boolean isUnsafe = mayBeApplied && (request.hasRepairTask() || request.hasRepairTasks());
-            if (!problem.getRetryable() || isUnsafe || !scheduleRetry(isStreamLost)) {
+            if (!problem.getRetryable() || isUnsafe || !scheduleRetry(problem, isStreamLost)) {
                 callback.onResult(Response.newBuilder().setProblem(problem).build(), mayBeApplied);
             }
         }
 
-        boolean scheduleRetry(boolean isStreamLost) {
+        boolean scheduleRetry(Problem problem, boolean isStreamLost) {
             long delayMillis = isStreamLost ? 0 : drawRetryDelayMillis();
             if (environment.getTimeMillis() + delayMillis >= callDeadlineMillis) return false;
             deadlineMillis = callDeadlineMillis;
+            boolean isRefusedEnqueue = problem.getCode() == ErrorCode.OVERLOADED && isEnqueue();
             if (isStreamLost) router.send(this);
+            else if (isRefusedEnqueue && delayMillis >= RefusedCalls.MIN_BACKOFF_MILLIS)
+                refusedCalls.scheduleRetry(delayMillis, callDeadlineMillis, this::send);
             else environment.schedule(delayMillis, this::send);
             return true;
         }

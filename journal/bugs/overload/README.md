@@ -42,3 +42,4 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [A machine's return delayed tasks for longer than its failure](return-worse-than-failure.md)
 - [A local broker stayed at a tenth of its capacity after an overload](young-generation-shrinks.md)
 - [Under overload, the SDKs sent each enqueue just before its deadline](enqueues-sent-too-late.md)
+- [Concurrent queries hung a broker in full collections](queries-without-memory-budget.md)

@@ -1,5 +1,6 @@
 package io.fenceq.core.common;
 
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import java.util.List;
@@ -18,6 +19,12 @@ public final class HeapSizes {
         long byteCount = 0;
         for (String text : strings) byteCount += STRING_OVERHEAD_BYTES + text.length();
         return byteCount;
+    }
+
+    public static long estimateLabels(QueueDescriptor queue) {
+        return queue.getLabelsCount() == 0
+                ? 0
+                : queue.getSerializedSize() + (long) queue.getLabelsCount() * MAP_ENTRY_OVERHEAD_BYTES;
     }
 
     public static long estimateRequest(Request request) {

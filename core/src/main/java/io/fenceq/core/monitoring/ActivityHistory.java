@@ -26,6 +26,9 @@ public final class ActivityHistory {
     /** Intervals end at multiples of this length on the wall clock, so that those of all brokers coincide. */
     private static final long INTERVAL_MILLIS = 2_000;
 
+    /** The heap size of one {@link ActivityCounts}, with its two histograms. */
+    private static final int INTERVAL_BYTES = 256 + 2 * 2 * Long.BYTES * LatencyHistogram.BUCKET_COUNT;
+
     private final Context context;
     private final Timers.Timer timer;
     private final ArrayDeque<ActivityCounts> intervals = new ArrayDeque<>();
@@ -41,6 +44,11 @@ public final class ActivityHistory {
     public List<ActivityCounts> listIntervals(int historySeconds) {
         long skippedCount = Math.max(0, intervals.size() - historySeconds * 1_000L / INTERVAL_MILLIS);
         return intervals.stream().skip(skippedCount).toList();
+    }
+
+    /** Returns the highest heap size of a copy of {@link #listIntervals}. */
+    public static long estimateBytes(int historySeconds) {
+        return historySeconds * 1_000L / INTERVAL_MILLIS * INTERVAL_BYTES;
     }
 
     /** Adds up the {@code intervals} of all brokers that end at the same time. */

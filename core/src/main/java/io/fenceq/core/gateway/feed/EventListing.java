@@ -41,6 +41,9 @@ final class EventListing {
     /** Keeps a page below gRPC's default limit, however many partitions exceed their shares. */
     private static final int MAX_RESPONSE_BYTES = 3 << 20;
 
+    /** A typical event, as it is scanned, sent and parsed. A scan for larger ones returns fewer. */
+    private static final int EVENT_BYTES = 512;
+
     private final EventListings listings;
     private final Context context;
     private final Call call;
@@ -207,6 +210,14 @@ final class EventListing {
 
     private void readPage() {
         int[] eventCounts = dividePage();
+        listings.pageLimiter.runCall(round, (long) IntStream.of(eventCounts).sum() * EVENT_BYTES, reservation -> {
+            call.addAnswerListener(reservation::release);
+            if (call.isAnswered()) reservation.release();
+            else readEvents(eventCounts);
+        });
+    }
+
+    private void readEvents(int[] eventCounts) {
         int[] partitions = IntStream.range(0, eventCounts.length)
                 .filter(partition -> eventCounts[partition] > 0)
                 .toArray();

@@ -8,6 +8,7 @@ import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.gateway.directory.FanOutLimiter;
 import io.fenceq.core.gateway.routing.Call;
+import io.fenceq.core.gateway.routing.CallLimiter;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.ListEventsRequest;
@@ -34,6 +35,10 @@ public final class EventListings {
 
     final Router router;
     final FanOutLimiter fanOutLimiter;
+
+    /** Counts the heap size of the pages that are being read. */
+    final CallLimiter pageLimiter;
+
     private final Map<ShardRequest, Set<EventListing>> listingsByWatch = new HashMap<>();
     private final Map<EventListing, Long> waitStartNanosByLargeListing = new LinkedHashMap<>();
     private long reservedPartitionCount;
@@ -41,6 +46,7 @@ public final class EventListings {
     public EventListings(Router router, FanOutLimiter fanOutLimiter) {
         this.router = router;
         this.fanOutLimiter = fanOutLimiter;
+        pageLimiter = new CallLimiter(router.context, router.context.options.maxPendingBytes(), "requests for events");
     }
 
     /** The deadline of {@code call} is the time of a call after the end of the request's wait. */

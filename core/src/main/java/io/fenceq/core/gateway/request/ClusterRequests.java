@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.gateway.routing.Call;
+import io.fenceq.core.gateway.routing.CallLimiter;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.gateway.routing.Subrequests;
 import io.fenceq.core.membership.Placement;
@@ -39,16 +40,44 @@ public final class ClusterRequests {
     /** The rank at which a listing of backlogs ends. */
     static final int MAX_RANK = 1_000;
 
+    /** A queue in an owner's report. */
+    private static final int REPORTED_QUEUE_BYTES = 512;
+
+    /** The rankings of {@link BacklogSum#TOP_QUEUES} overlap. */
+    private static final int TYPICAL_REPORTED_QUEUE_COUNT = 64;
+
     /** The router addresses shards, so each owner is reached through one of its own. */
     private record Answer(int shard, OwnerReport report) {}
 
     private final Router router;
 
+    // Both count the heap size of the reports. Requests for a history are far larger, and do not delay the others.
+    private final CallLimiter reportLimiter;
+    private final CallLimiter historyLimiter;
+
     public ClusterRequests(Router router) {
         this.router = router;
+        long maxBytes = router.context.options.maxPendingBytes();
+        reportLimiter = new CallLimiter(router.context, 2 * maxBytes, "requests for the cluster's status or backlogs");
+        historyLimiter = new CallLimiter(router.context, maxBytes, "requests with historySeconds");
     }
 
     public void getCluster(Call call, GetClusterRequest request) {
+        long historyBytes = ActivityHistory.estimateBytes(request.getHistorySeconds());
+        (historyBytes > 0 ? historyLimiter : reportLimiter)
+                .runCall(
+                        call,
+                        estimateReportBytes(TYPICAL_REPORTED_QUEUE_COUNT, historyBytes),
+                        reservation -> collectCluster(call, request));
+    }
+
+    /** Returns the heap size of all brokers' reports, if each has {@code queueCount} queues and {@code historyBytes}. */
+    private long estimateReportBytes(int queueCount, long historyBytes) {
+        int brokerCount = Math.max(1, router.membership.getView().members().size());
+        return brokerCount * ((long) queueCount * REPORTED_QUEUE_BYTES + historyBytes);
+    }
+
+    private void collectCluster(Call call, GetClusterRequest request) {
         DescribeOwner query = DescribeOwner.newBuilder()
                 .setHistorySeconds(request.getHistorySeconds())
                 .setBacklog(BacklogSum.TOP_QUEUES)
@@ -92,9 +121,12 @@ public final class ClusterRequests {
         BacklogQuery candidates = listing.hasQueue()
                 ? BacklogQuery.newBuilder().addQueues(listing.getQueue()).build()
                 : query;
-        askAllOwners(
-                DescribeOwner.newBuilder().setBacklog(candidates).build(),
-                answers -> sumBacklogs(answers, query, onBacklog));
+        reportLimiter.runCall(
+                call,
+                estimateReportBytes(listing.hasQueue() ? 1 : query.getQueuesPerRanking(), 0),
+                reservation -> askAllOwners(
+                        DescribeOwner.newBuilder().setBacklog(candidates).build(),
+                        answers -> sumBacklogs(answers, query, onBacklog)));
     }
 
     /** Returns a part of {@code call} whose queue gets the age of its oldest ready task, and then answers {@code call}. */

@@ -2,6 +2,7 @@ package io.fenceq.core.gateway.request;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.HeapSizes;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.ReplayRecords;
 import io.fenceq.core.gateway.directory.ChangeIds;
@@ -9,6 +10,7 @@ import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.directory.QueueDirectory.QueueState;
 import io.fenceq.core.gateway.directory.QueueDirectory.SyncPurpose;
 import io.fenceq.core.gateway.routing.Call;
+import io.fenceq.core.gateway.routing.CallLimiter;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.gateway.routing.Subrequests;
 import io.fenceq.core.proto.LookUpQueue;
@@ -32,18 +34,27 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** Creates, describes, updates, deletes and lists queues. */
 public final class QueueRequests {
     /** The partitions that one page of queues may visit. The page ends with the queue that reaches this number. */
     private static final int MAX_LISTED_PARTITIONS = 1_000;
 
+    /** A query whose labels take no more heap than this is limited only by the number of requests. */
+    private static final int SMALL_LABEL_BYTES = 1 << 10;
+
     private final Router router;
     private final QueueDirectory directory;
+
+    /** Counts the heap size of the labels that queries hold while they visit partitions. */
+    private final CallLimiter labelLimiter;
 
     public QueueRequests(Router router, QueueDirectory directory) {
         this.router = router;
         this.directory = directory;
+        labelLimiter = new CallLimiter(
+                router.context, router.context.options.maxPendingBytes(), "requests for queues with labels");
     }
 
     public void createQueue(Call call, Request request) {
@@ -110,37 +121,51 @@ public final class QueueRequests {
     private void getQueueWithoutPartitions(Call call, String name) {
         Consumer<QueueDescriptor> reply = queue -> call.reply(Response.newBuilder()
                 .setGetQueue(describeQueue(new QueueState(queue, List.of())).clearCounts()));
-        directory.lookUpWithSplits(call, name, queue -> {
-            if (queue.getVersion() == 1 || queue.getVersion() == queue.getSynchronizedVersion()) {
-                reply.accept(queue);
-                return;
-            }
-            directory.synchronize(call, queue, SyncPurpose.COUNTS, state -> {
-                if (state.isEmpty()) {
-                    getQueueWithoutPartitions(call, name);
-                    return;
-                }
-                QueueDescriptor copied = state.get().queue();
-                var lookUp = LookUpQueue.newBuilder().setName(name).setSynchronizedVersion(copied.getVersion());
-                directory.callCatalog(
-                        call,
-                        name,
-                        ShardRequest.newBuilder()
-                                .addQueueIds(copied.getQueueId())
-                                .setLookUpQueue(lookUp),
-                        current -> reply.accept(copied));
-            });
-        });
+        readWithinLimit(
+                call, onQueue -> directory.lookUpWithSplits(call, name, onQueue), HeapSizes::estimateLabels, queue -> {
+                    if (queue.getVersion() == 1 || queue.getVersion() == queue.getSynchronizedVersion()) {
+                        reply.accept(queue);
+                        return;
+                    }
+                    directory.synchronize(call, queue, SyncPurpose.COUNTS, state -> {
+                        if (state.isEmpty()) {
+                            getQueueWithoutPartitions(call, name);
+                            return;
+                        }
+                        QueueDescriptor copied = state.get().queue();
+                        var lookUp = LookUpQueue.newBuilder().setName(name).setSynchronizedVersion(copied.getVersion());
+                        directory.callCatalog(
+                                call,
+                                name,
+                                ShardRequest.newBuilder()
+                                        .addQueueIds(copied.getQueueId())
+                                        .setLookUpQueue(lookUp),
+                                current -> reply.accept(copied));
+                    });
+                });
     }
 
     private void getQueueWithPartitions(Call call, String name) {
-        directory.lookUp(
+        readWithinLimit(
                 call,
-                name,
+                onQueue -> directory.lookUp(call, name, onQueue),
+                HeapSizes::estimateLabels,
                 queue -> directory.synchronize(call, queue, SyncPurpose.WATERMARKS, state -> {
                     if (state.isPresent()) call.reply(Response.newBuilder().setGetQueue(describeQueue(state.get())));
                     else getQueueWithPartitions(call, name);
                 }));
+    }
+
+    /** Only the catalog knows the size of the labels. If they do not fit, they are dropped, and read again at the call's turn. */
+    private <R> void readWithinLimit(
+            Call call, Consumer<Consumer<R>> read, ToLongFunction<R> estimateLabels, Consumer<R> onResult) {
+        read.accept(result -> {
+            long labelBytes = estimateLabels.applyAsLong(result);
+            if (labelBytes <= SMALL_LABEL_BYTES) onResult.accept(result);
+            else if (labelLimiter.hasCapacity())
+                labelLimiter.runCall(call, labelBytes, reservation -> onResult.accept(result));
+            else labelLimiter.runCall(call, labelBytes, reservation -> read.accept(onResult));
+        });
     }
 
     public void deleteQueue(Call call, Request request) {
@@ -182,8 +207,13 @@ public final class QueueRequests {
     }
 
     public void listQueues(Call call, Request request) {
-        router.send(
-                call, ShardRequest.newBuilder().setShard(Context.CATALOG_SHARD).setRequest(request), response -> {
+        this.<ShardResponse>readWithinLimit(
+                call,
+                onResponse -> router.send(call, createCatalogRequest(call, request), onResponse),
+                response -> response.getQueuesList().stream()
+                        .mapToLong(HeapSizes::estimateLabels)
+                        .sum(),
+                response -> {
                     int queueCount = 0;
                     for (int visited = 0;
                             queueCount < response.getQueuesCount() && visited < MAX_LISTED_PARTITIONS;

@@ -266,8 +266,8 @@ public final class BrokerCore implements Role {
         }
 
         @Override
-        public boolean isAnySaturated() {
-            return owners.stream().anyMatch(owner -> owner.getStatus().isSaturated());
+        public boolean isSaturated(int threadIndex) {
+            return owners.get(threadIndex).getStatus().isSaturated();
         }
 
         @Override

@@ -141,7 +141,7 @@ final class LoadBalancer {
         sampleSaturation();
         boolean canTransfer =
                 membership.isActive() && load >= (long) MIN_TRANSFERRING_LOAD * context.options.loadResolution();
-        List<ShardTransfer> newTransfers = canTransfer ? selectDueTransfers(loadsByShard, load) : List.of();
+        List<ShardTransfer> newTransfers = canTransfer ? selectDueTransfers(loadsByShard) : List.of();
         if (!canTransfer) imbalancedPeriodCount = 0;
         if (!newTransfers.isEmpty()) {
             addTransfers(state, newTransfers, /* isRelief= */ isSaturated);
@@ -172,14 +172,14 @@ final class LoadBalancer {
 
     /** Each change of the published flag is a new view, so it is set by two of three samples, and cleared by two in a row. */
     private void sampleSaturation() {
-        saturationSamples = (saturationSamples << 1 | (owners.isAnySaturated() ? 1 : 0)) & 0b111;
+        saturationSamples = (saturationSamples << 1 | (membership.isSaturated() ? 1 : 0)) & 0b111;
         isSaturated = isSaturated ? (saturationSamples & 0b11) != 0 : Integer.bitCount(saturationSamples) >= 2;
         periodsUntilRelief = isSaturated ? Math.max(0, periodsUntilRelief - 1) : SATURATED_PERIODS_BEFORE_RELIEF;
     }
 
-    private List<ShardTransfer> selectDueTransfers(long[] loadsByShard, long load) {
-        List<ShardTransfer> transfers = planTransfers(loadsByShard);
+    private List<ShardTransfer> selectDueTransfers(long[] loadsByShard) {
         if (!isSaturated) {
+            List<ShardTransfer> transfers = planTransfers(loadsByShard);
             imbalancedPeriodCount = transfers.isEmpty() ? 0 : imbalancedPeriodCount + 1;
             if (imbalancedPeriodCount < IMBALANCED_PERIODS_BEFORE_TRANSFER) return List.of();
             imbalancedPeriodCount = 0;
@@ -187,13 +187,20 @@ final class LoadBalancer {
         }
         imbalancedPeriodCount = 0;
         if (periodsUntilRelief > 0 || (saturationSamples & 1) == 0) return List.of();
-        List<ShardTransfer> relief = planRelief(loadsByShard, load);
+        List<ShardTransfer> transfers = planTransfers(loadsByShard).stream()
+                .filter(transfer -> isOnSaturatedThread(transfer.getShard()))
+                .toList();
+        List<ShardTransfer> relief = planRelief(loadsByShard);
         if (sumLoads(relief, loadsByShard) > sumLoads(transfers, loadsByShard)) transfers = relief;
         // A transfer beyond the limit would return an earlier one's shard to this broker.
         int maxCount = MAX_RELIEF_TRANSFERS - listValidTransfers().size();
         transfers = transfers.subList(0, Math.min(transfers.size(), maxCount));
         if (!transfers.isEmpty()) periodsUntilRelief = PERIODS_BETWEEN_RELIEFS;
         return transfers;
+    }
+
+    private boolean isOnSaturatedThread(int shard) {
+        return owners.isSaturated(Placement.getThreadIndex(shard, context.layout, owners.getCount()));
     }
 
     private static long sumLoads(List<ShardTransfer> transfers, long[] loadsByShard) {
@@ -309,8 +316,8 @@ final class LoadBalancer {
         return transfers;
     }
 
-    /** Selects the busiest shards within a part of {@code load}. A shard with more load would only saturate its target. */
-    private List<ShardTransfer> planRelief(long[] loadsByShard, long load) {
+    /** Selects the busiest shards of the saturated threads, within a part of their load. A shard with more load would only saturate its target. */
+    private List<ShardTransfer> planRelief(long[] loadsByShard) {
         List<Peer> ranking = rankPeers(
                 PreferredZones.selectPeers(membership.getPlacement().candidates), LoadBalancer::sumThreadLoads);
         int rank = ranking.stream()
@@ -321,16 +328,17 @@ final class LoadBalancer {
         Peer target = rank < 0 ? null : findReliefTarget(ranking, rank);
         if (target == null) return List.of();
         List<Integer> shards = IntStream.range(0, loadsByShard.length)
-                .filter(shard -> shard != Context.CATALOG_SHARD && loadsByShard[shard] > 0)
+                .filter(shard -> loadsByShard[shard] > 0 && isOnSaturatedThread(shard))
                 .filter(membership::isAssignedHere)
                 .boxed()
                 .sorted(Comparator.comparingLong(shard -> -loadsByShard[shard]))
                 .toList();
         List<ShardTransfer> transfers = new ArrayList<>();
+        long load = shards.stream().mapToLong(shard -> loadsByShard[shard]).sum();
         long remainingLoad = load / RELIEF_LOAD_DIVISOR;
         for (int shard : shards) {
             if (remainingLoad < load / RELIEF_LOAD_DIVISOR / RELIEF_LOAD_DIVISOR) break;
-            if (loadsByShard[shard] > remainingLoad) continue;
+            if (shard == Context.CATALOG_SHARD || loadsByShard[shard] > remainingLoad) continue;
             remainingLoad -= loadsByShard[shard];
             transfers.add(createTransfer(shard, target.member()));
         }

@@ -45,8 +45,8 @@ public final class Membership {
         /** Returns whether an owner has shards that it has not opened yet. */
         boolean isAnyLoading();
 
-        /** Returns whether an owner currently gets more enqueues than it can start. */
-        boolean isAnySaturated();
+        /** Returns whether that owner currently gets more enqueues than it can start. */
+        boolean isSaturated(int threadIndex);
 
         /** Returns the share of a core that the busiest owner has recently used. */
         double getUtilization();
@@ -169,7 +169,7 @@ public final class Membership {
     }
 
     boolean isSaturated() {
-        return owners.isAnySaturated();
+        return IntStream.range(0, owners.getCount()).anyMatch(owners::isSaturated);
     }
 
     /** Returns whether this thread has recently sent a heartbeat late. */

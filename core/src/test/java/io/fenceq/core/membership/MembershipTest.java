@@ -92,7 +92,7 @@ class MembershipTest {
                     }
 
                     @Override
-                    public boolean isAnySaturated() {
+                    public boolean isSaturated(int threadIndex) {
                         return false;
                     }
 

@@ -35,6 +35,9 @@ class SaturatedBrokerTest {
     private final ManualClock clock = new ManualClock();
     private final List<Broker> brokers = new ArrayList<>();
     private int shardCount = 128;
+    /** Only the first thread of a broker is ever saturated. */
+    private int threadCount = 1;
+
     private InMemoryCluster cluster;
     private double[] demandsByShard;
 
@@ -163,6 +166,21 @@ class SaturatedBrokerTest {
         assertTrue(joining.getDemand() > 0.28 * REQUESTS_PER_SECOND, "demand=" + joining.getDemand());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void givesAwayOnlyShardsOfItsSaturatedThread(int seed) {
+        threadCount = 2;
+        startCluster(seed, 90_000, 90_000, 90_000);
+        Broker slow = brokers.get(0);
+        List<Integer> shards = new ArrayList<>(slow.listShards());
+        slow.capacity = 0.75 * slow.getDemand();
+        runSeconds(12);
+
+        shards.removeAll(slow.listShards());
+        assertFalse(shards.isEmpty());
+        for (int shard : shards) assertEquals(0, Placement.getThreadIndex(shard, slow.context.layout, threadCount));
+    }
+
     /** The store rejects the heartbeats of a broker whose state is longer. The other fields need less than 2,048 characters. */
     @Test
     void fitsTheMostTransfersIntoAHeartbeat() {
@@ -261,7 +279,8 @@ class SaturatedBrokerTest {
         }
 
         @Override
-        public boolean isAnySaturated() {
+        public boolean isSaturated(int threadIndex) {
+            if (threadIndex > 0) return false;
             if (isSaturationHiddenEveryThirdSecond && clock.getNanos() / Context.SECOND % 3 == 0) return false;
             return backlog > capacity / STEPS_PER_SECOND;
         }
@@ -273,7 +292,7 @@ class SaturatedBrokerTest {
 
         @Override
         public int getCount() {
-            return 1;
+            return threadCount;
         }
 
         @Override

@@ -34,6 +34,8 @@ Pacing begins if it is at least 40% of the enqueues. One busy key among 4,000 en
 | 20 keys | 15,000 | 1,120 | 3,400 | Not within 8 s; within 2 s |
 | 20 keys | 6,000 | 1,070 | 2,830 | Not within 8 s; within 4 s |
 
+These cases have not been run on real processes.
+
 ## What failed
 
 | Option | Result |

@@ -48,6 +48,9 @@ The figures are the longest waits in `CatchUpTest`, on one seed: 400 Zipf queues
 What remains are single calls of light queues. One that is refused near the end of the stall backs off for up to 2 s, because the retry budget is used up.
 So in the Java and TypeScript SDKs, each accepted enqueue now ends the backoff of the oldest refused one (`RefusedCalls`). The model does not have that.
 
+**No gain was shown on real processes.** One broker and three store nodes had 4 CPUs of a busy host, with a tenth of `peak`'s rate through the Java SDK, and the store stopped for 2 s. The longest wait was 4.9 s without these changes, 5.9 s with
+admission by age, and 4.7 s with both, in one run each. In the first 1 to 2 s after the stall, these servers completed less than the load, which no order can make up for. The cause of that was not found. Five further runs were overloaded or shared their CPUs.
+
 ## Cost
 
 Flow control cannot tell queues apart. So it applies only after a stall, and for at most five times its length. For that long, a flood can delay the other queues of its own stream.

@@ -15,6 +15,18 @@ With that fixed, 330,000 to 790,000 calls still timed out per run. A trace of th
 **Fix.** A call stops waiting 500 ms before its deadline, or after half of its timeout, and fails with the broker's last refusal. Any retryable problem earns the permits of a refusal.
 A gateway sends the partitions of an overloaded queue, and does not slow the streams of these SDKs by flow control.
 
+One broker and three store nodes had 4 CPUs of a busy host, and the generator 8. Its two producer threads were saturated, and offered 2 to 2.9 times the capacity instead of 3. Each share is of the capacity before that overload.
+
+| Build | Delivered | Calls that timed out |
+|---|---|---|
+| Before | 40%; 63% | 2,400,000; 1,890,000 |
+| With a fixed [young generation](young-generation-shrinks.md), and calls that expire earlier, but only at ticks | 107% | 1,240,000 |
+| Also no late retry is sent, and with [lease pacing](../../lease-pacing.md) | 61%; 73%; 72% | 700,000; 330,000; 790,000 |
+| Also without flow control | 81% | 150,000 |
+| Also with the partitions | 77%; 92% | 3,700; 6,200 |
+
+The capacity varied from 74,000 to 137,000 tasks/s with the host's load, and the last run delivered only 70% of the capacity that was measured after it. Why the second build delivered most was not found.
+
 **Cost.** A throttled call can fail up to 500 ms sooner. An SDK that floods very many queues, each below the rate that a window limits, now costs its gateway a refusal per call.
 
 **Tests.** `ProducerTest.sendsNoEnqueueTooLateForItsResponseUnderLastingOverload` and `sendsFewerEnqueuesOnceTriesOfAnOverloadedQueueTimeOut`; `slow-links.test.js`;

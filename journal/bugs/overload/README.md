@@ -9,6 +9,7 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)
 - [A backlog's fill delayed live queues](fill-delays-live-queues.md)
 - [A replay of known task keys was throttled like retries](replay-throttled-as-retries.md)
+- [A stream that had once retried could never replay at full speed](replay-throttled-after-old-retries.md)
 - [A surviving broker ran out of heap](owner-memory-after-takeover.md)
 - [A takeover copied every leased payload before it served](takeover-copies-leased-payloads.md)
 - [An overload halved the throughput](overload-halves-throughput.md)

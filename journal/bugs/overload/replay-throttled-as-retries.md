@@ -9,6 +9,6 @@
 **Fix.** They count as successes on a stream that sends its clock, as the SDKs do. On other streams they do until `RetryDetector`, which samples 1 in 64
 requests, sees a task confirmed twice within 5 s, or until the stream is throttled for refusals.
 
-**Cost.** Up to 1,024 hashes per stream without a clock. Such a stream that has retried once is still throttled on a later replay.
+**Cost.** Up to 1,024 hashes per stream without a clock. Such a stream that had retried once was [still throttled on a later replay](replay-throttled-after-old-retries.md).
 
 **Test.** `OverloadTest.throttlesDuplicatesOnlyIfAStreamWithoutClockRepeatsItsRecentTasks`.

@@ -142,6 +142,55 @@ class RetryStormTest {
         assertEquals(List.of(producer), suspensionOrder);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000, false, true", "6000, false, false", "6000, true, true"})
+    void suspendsAReplayOnlyWhileItsStreamHasRetriedRecently(
+            int delayMillis, boolean keepsRetrying, boolean isSuspended) {
+        new Producer(0).enqueueTasks(800);
+        broker.advanceMillis(100);
+        var producer = new Producer(0);
+        for (int millis = -200; millis < delayMillis; millis += 100) {
+            nextTaskIndex = 0;
+            if (millis < 0 || keepsRetrying) producer.enqueueTasks(400);
+            broker.advanceMillis(100);
+        }
+        broker.pauseMillis(200);
+        broker.advanceMillis(1);
+
+        nextTaskIndex = 400;
+        producer.enqueueTasks(400);
+        broker.advanceMillis(50);
+
+        assertEquals(isSuspended, producer.isSuspended);
+    }
+
+    @Test
+    void endsTheSuspensionsOfAReplayThatFollowsRetriesAtOnce() {
+        int oldTaskCount = 60_000;
+        var original = new Producer(1);
+        while (nextTaskIndex < oldTaskCount) {
+            original.enqueueTasks(400);
+            broker.advanceMillis(100);
+        }
+        var producer = new Producer(0);
+        nextTaskIndex = 0;
+        producer.enqueueTasks(400);
+        broker.advanceMillis(100);
+        nextTaskIndex = 0;
+
+        int earlySuspensionCount = 0;
+        while (nextTaskIndex < oldTaskCount) {
+            broker.pauseMillis(110);
+            broker.advanceMillis(1);
+            if (!producer.isSuspended) producer.enqueueTasks(400);
+            broker.advanceMillis(50);
+            if (nextTaskIndex <= oldTaskCount / 2) earlySuspensionCount = suspensionOrder.size();
+        }
+
+        assertTrue(earlySuspensionCount > 0);
+        assertEquals(earlySuspensionCount, suspensionOrder.size());
+    }
+
     @Test
     void confirmsTheBacklogsOfManyStreamsWithinSeconds() {
         int backlogCount = 20;

@@ -34,6 +34,9 @@ final class InputThrottle {
     /** A stream has recovered this long after its last refusal. */
     private static final long RECOVERY_NANOS = 500 * MILLISECOND;
 
+    /** 5 s. The time of a suspension does not count, because the retries then wait in the client. */
+    private static final int CHECKS_AFTER_RETRY = 50;
+
     /** A refusal without parsing costs this much less than one by an owner. */
     private static final int UNREAD_REFUSALS_PER_WASTED_TASK = 10;
 
@@ -62,8 +65,11 @@ final class InputThrottle {
     private long holdStartNanos;
     private long holdEndNanos = Long.MIN_VALUE;
 
-    /** Whether the stream has repeated a recent task, or has been throttled. Until then, its duplicates are a replay. */
+    /** Whether the stream has repeated a recent task, or has been throttled. Otherwise its duplicates are a replay. */
     private boolean hasRetried;
+
+    /** Until {@link #hasRetried} ends. Throttling does not renew it, because a replay would then keep itself throttled. */
+    private int remainingRetryChecks;
 
     /** Of the tasks without a timeout since the last check: the refused and retried ones, less the others. */
     private int excessCount;
@@ -107,19 +113,26 @@ final class InputThrottle {
         int refusedCount = Enqueues.countRefusedTasks(request, response);
         int duplicateCount = countDuplicates(response);
         int newCount = response.hasProblem() ? 0 : Enqueues.countTasks(request) - refusedCount - duplicateCount;
-        if (detectsRetries() && !request.hasTimeoutMillis() && newCount + duplicateCount > 0)
-            hasRetried = retryDetector.recordConfirmation(request);
+        boolean isConfirmed = newCount + duplicateCount > 0;
+        if (detectsRetries()
+                && !request.hasTimeoutMillis()
+                && isConfirmed
+                && retryDetector.recordConfirmation(request)) {
+            hasRetried = true;
+            remainingRetryChecks = CHECKS_AFTER_RETRY;
+        }
         recordTasks(newCount, duplicateCount, refusedCount, request.hasTimeoutMillis());
     }
 
     /** Returns whether {@link #recordResponse} must see the {@linkplain Enqueues#isSampled sampled} enqueues. */
     boolean detectsRetries() {
-        return !hasClientClock && !hasRetried;
+        return !hasClientClock;
     }
 
     void recordTasks(int newCount, int duplicateCount, int refusedCount, boolean hasTimeout) {
         budget.recordSuccesses(newCount + duplicateCount);
         budget.recordRefusals(refusedCount);
+        if (refusedCount > 0) remainingRetryChecks = CHECKS_AFTER_RETRY;
         if (!hasTimeout)
             excessCount += refusedCount - newCount + (hasRetried && !hasClientClock ? duplicateCount : -duplicateCount);
         int retriedCount = hasRetried && !hasClientClock ? duplicateCount : 0;
@@ -183,6 +196,10 @@ final class InputThrottle {
     /** Call it every 100 ms. It ends a pause. */
     void runCheck() {
         remainingThrottledChecks = Math.max(0, remainingThrottledChecks - 1);
+        if (!isSuspended()) {
+            if (remainingRetryChecks > 0) remainingRetryChecks--;
+            else hasRetried = false;
+        }
         excessCount = 0;
         budget.refillPermits();
         retryDetector.runCheck();

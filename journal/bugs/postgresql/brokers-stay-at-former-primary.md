@@ -5,7 +5,8 @@
 **Cause.** A new connection began at the last accepted host, and only a refusal advanced that. A former primary has every commit, so it is not refused.
 
 **Fix.** After a connection to a primary whose commits wait for a missing standby, the next one begins at the following host. The checks for lost commits apply there as before.
+The query at first ran before the session's settings, and a second tester showed that it then fails with `standard_conforming_strings = off`.
 
 **Cost.** One more query per new connection, if the URL has several hosts.
 
-**Test.** `DataLossDetectorTest.leavesRunningFormerPrimaryWhoseCommitsLackAStandby`
+**Test.** `DataLossDetectorTest.leavesRunningFormerPrimaryWhoseCommitsLackAStandby` and `choosesAmongHostsDespiteNonstandardStrings`

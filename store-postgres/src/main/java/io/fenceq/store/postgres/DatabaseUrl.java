@@ -163,6 +163,7 @@ public final class DatabaseUrl {
             // A standby's transactions are read-only too.
             if (Schema.queryLong(statement, "SELECT current_setting('transaction_read_only')::boolean::int") != 0)
                 throw new SQLException(hostLocation + " is a standby or read-only", UNABLE_TO_CONNECT_STATE);
+            Session.configureConnection(connection);
             return connection;
         } catch (SQLException | RuntimeException e) {
             Session.closeConnection(connection);

@@ -69,14 +69,13 @@ final class Session implements AutoCloseable {
     }
 
     static Connection openConfiguredConnection(DatabaseUrl url) throws SQLException {
-        return url.openConnection(Session::configureConnection);
+        return url.openConnection(connection -> {});
     }
 
     /** Connects, and refuses a database that is unsafe or does not hold the cluster of {@code layout}. */
     static Session open(DatabaseUrl url, StoreLayout layout, Check check) throws SQLException {
         List<Session> checkedSessions = new ArrayList<>();
         var unused = url.openConnection(connection -> {
-            configureConnection(connection);
             if (!Schema.checkDatabase(connection).equals(layout)) {
                 throw Schema.createRefusal("the database now holds another cluster; restart this broker to join it");
             }
@@ -91,7 +90,6 @@ final class Session implements AutoCloseable {
     /** Connects without looking for lost commits, and refuses a URL with two primaries. */
     static Session openAtOnlyPrimary(DatabaseUrl url) throws SQLException {
         return new Session(url.openConnection(connection -> {
-            configureConnection(connection);
             Schema.checkDatabase(connection);
             checkIsOnlyPrimary(url, connection);
         }));
@@ -118,7 +116,7 @@ final class Session implements AutoCloseable {
     }
 
     /** Every connection starts here, so that none depends on the server's defaults. */
-    private static void configureConnection(Connection connection) throws SQLException {
+    static void configureConnection(Connection connection) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(SETTINGS);
         }

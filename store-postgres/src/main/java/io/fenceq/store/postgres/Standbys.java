@@ -13,7 +13,7 @@ final class Standbys {
      * connection of a receiver can outlast its replacement's start, and is omitted.
      */
     private static final String RECEIVERS = """
-            SELECT r.state IS NULL AS is_hidden, r.sync_state IN ('sync', 'quorum') AS is_awaited,
+            SELECT r.state IS NULL AS is_hidden, r.sync_state IN ('sync', 'quorum') AS is_awaited, r.sync_state = 'async' AS is_unlisted,
               a.datid IS NULL AND CASE WHEN r.state IS NOT NULL THEN r.replay_lsn IS NOT NULL ELSE r.application_name
                 NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup') END AS is_standby
             FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
@@ -30,6 +30,7 @@ final class Standbys {
     private static final String READ_STATE = """
             SELECT count(*) FILTER (WHERE is_standby) AS standby_count,
               count(*) FILTER (WHERE is_standby AND is_hidden) AS hidden_standby_count,
+              count(*) FILTER (WHERE is_standby AND is_unlisted) AS unlisted_standby_count,
               CASE WHEN count(*) FILTER (WHERE is_awaited) > %1$s THEN 0
                 ELSE count(*) FILTER (WHERE is_standby AND is_awaited) END AS synchronous_standby_count,
               count(*) FILTER (WHERE is_awaited AND NOT is_standby) >= %1$s AS commits_without_standby,
@@ -39,11 +40,11 @@ final class Standbys {
     /**
      * The number of standbys only rises. One that has disconnected can return, and would replay a lower number while it catches
      * up, as if it were one of the synchronous ones. The number of synchronous ones does not fall while no commit can be
-     * confirmed and all connected standbys are awaited, because those then have every confirmed commit.
+     * confirmed and all connected standbys are in synchronous_standby_names, because none of them then loses its status.
      */
     private static final String RECORD_STATE = """
             WITH state AS (%s), next AS (
-              SELECT s.standby_count, CASE WHEN s.has_quorum OR s.standby_count > s.synchronous_standby_count THEN s.synchronous_standby_count
+              SELECT s.standby_count, CASE WHEN s.has_quorum OR s.unlisted_standby_count > 0 THEN s.synchronous_standby_count
                 ELSE greatest(t.synchronous_standby_count, s.synchronous_standby_count) END AS synchronous_standby_count
               FROM state s, fenceq.timeline t
             ), updated AS (

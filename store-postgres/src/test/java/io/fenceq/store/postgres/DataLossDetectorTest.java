@@ -5,6 +5,7 @@ import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
 import static io.fenceq.store.postgres.PostgresStoreTest.writeOnce;
 import static io.fenceq.store.postgres.StoreClients.assertTakesOverAndCommits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promotions, recoveries and copies of a database. */
@@ -428,6 +430,36 @@ class DataLossDetectorTest {
 
             assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 3);
         }
+    }
+
+    /** Stubs hide the server's views, because a real standby catches up too quickly. */
+    @ParameterizedTest
+    @CsvSource({"potential, 2", "async, 1"})
+    void lowersSynchronousCountWithoutQuorumOnlyBesideAsynchronousStandby(String syncState, long expectedCount)
+            throws Exception {
+        store.close();
+        executeSql(primary, """
+                CREATE SCHEMA stub;
+                CREATE VIEW stub.pg_stat_activity AS SELECT pid, NULL::oid AS datid FROM generate_series(1, 2) pid;
+                CREATE VIEW stub.pg_stat_replication AS
+                  SELECT *, '0/1'::pg_lsn AS replay_lsn, now() AS backend_start, now() AS reply_time
+                  FROM (VALUES (1, 'a', 'streaming', 'sync'), (2, 'b', 'catchup', '%s')) r (pid, application_name, state, sync_state);
+                UPDATE fenceq.timeline SET standby_count = 2, synchronous_standby_count = 2""".formatted(syncState));
+        primary.changeSetting("synchronous_standby_names", "FIRST 2 (a, b)");
+        try (Session session = Session.openAtOnlyPrimary(DatabaseUrl.parse(getUrl()))) {
+            session.disableSynchronousCommit();
+            session.executeQuery("SELECT set_config('search_path', 'stub, pg_catalog', false)", row -> {});
+
+            assertFalse(Standbys.recordState(session).hasQuorum());
+        }
+        assertEquals(expectedCount, queryLong(primary, "SELECT synchronous_standby_count FROM fenceq.timeline"));
+    }
+
+    @Test
+    void choosesAmongHostsDespiteNonstandardStrings() throws Exception {
+        setSynchronousStandby("first");
+        executeSql(primary, "ALTER DATABASE postgres SET standard_conforming_strings = off");
+        assertEquals(primary.getPort(), readPortOfNextConnection(DatabaseUrl.parse(getUrl())));
     }
 
     /** The paused standby stands for the former connection of one that has restarted on another machine. */

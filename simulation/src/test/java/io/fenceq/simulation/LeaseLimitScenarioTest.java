@@ -158,6 +158,23 @@ class LeaseLimitScenarioTest {
                         "at most half of the unlimited queue's leases: " + handledQueues));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesLimitedQueueOfLowPriorityItsShareOnceItsLeasesAreCounted(boolean isShared) {
+        scenario.createQueueWithTasks(PAYOUTS, 3, createLimit(isShared, 60), 80);
+        scenario.createQueueWithTasks(REFUNDS, 3, QueueSettings.newBuilder(), 80);
+        scenario.createQueueWithTasks(
+                "bank.wires", 3, QueueSettings.newBuilder().setPriority(1), 700);
+        delayCommits(400);
+        startWorker("bank.*", 10, 10);
+        scenario.runUntil(() -> handledQueues.count("bank.wires") >= 200);
+        handledQueues.clear();
+
+        scenario.runUntil(() -> handledQueues.count("bank.wires") >= 400);
+
+        assertTrue(3 * handledQueues.count(PAYOUTS) >= 2 * handledQueues.count(REFUNDS), handledQueues::toString);
+    }
+
     @Test
     void takesPermitsFromAShardThatReusesAllOfThem() {
         QueueSettings.Builder settings = createLimit(true, 8);

@@ -12,3 +12,4 @@ Checks that missed a failure, and the test harness. The [journal](../../README.m
 - [Two disposable PostgreSQL servers could select the same port](local-postgres-port-collision.md)
 - [Two relaxed checks](relaxed-status-and-watermark-checks.md)
 - [The simulation could not show starvation under limits](starvation-checks-could-not-fail.md)
+- [The `chaos` of CI checked too little](chaos-checked-too-little.md)

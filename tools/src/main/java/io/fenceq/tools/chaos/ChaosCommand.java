@@ -71,6 +71,11 @@ public final class ChaosCommand implements Callable<Integer> {
                     + " so that a leak accumulates in them.")
     boolean isSoak;
 
+    @Option(
+            names = "--second-set-only",
+            description = "A fault of one replica set affects only the second set, while set 0 keeps working.")
+    boolean isSecondSetOnly;
+
     @Option(names = "--workload", paramLabel = "FILE", description = "Instead of the built-in workload.")
     @Nullable
     Path workloadFile;
@@ -83,6 +88,8 @@ public final class ChaosCommand implements Callable<Integer> {
 
     private final Map<FaultType, Integer> faultCountsByType = new ConcurrentSkipListMap<>();
     private boolean allowsSplits;
+    private int splitCount;
+    private long movedShardCount;
     private final List<String> harnessFailures = new CopyOnWriteArrayList<>();
 
     /** A fault that affects the nodes of both layers holds the write lock. */
@@ -97,6 +104,9 @@ public final class ChaosCommand implements Callable<Integer> {
                         ? WorkloadReader.readBuiltIn("chaos", workloadOptions.getOverrides())
                         : WorkloadReader.readFile(workloadFile, workloadOptions.getOverrides()));
         allowsSplits = workload.queues().maxPartitionCount() > 0;
+        checkArgument(
+                !isSecondSetOnly || supportsFault(FaultType.MOVE_SHARDS),
+                "--second-set-only needs two replica sets, so it excludes --postgres and --soak");
         for (FaultType type : faultTypes)
             checkArgument(
                     supportsFault(type),
@@ -106,7 +116,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 var chaosCluster = new ChaosCluster(
                         FaultInjector.STORE_TIMEOUT_RATES.get(0),
                         database,
-                        isSelected(FaultType.MOVE_SHARDS) ? 2 : 1)) {
+                        isSelected(FaultType.MOVE_SHARDS) || isSecondSetOnly ? 2 : 1)) {
             TemporaryCluster temporary = chaosCluster.getTemporaryCluster();
             report.printLine("Seed " + seed + "; the cluster's logs are in " + temporary.getDirectory());
             RunResult result = runWithFaults(workload, chaosCluster);
@@ -120,7 +130,18 @@ public final class ChaosCommand implements Callable<Integer> {
                 temporary.keepDirectory();
                 report.printLine("Kept " + temporary.getDirectory() + ". The same schedule: --seed " + seed);
             }
-            return report.publishResult(result, failures, Map.of("seed", seed, "faultCounts", faultCountsByType));
+            return report.publishResult(
+                    result,
+                    failures,
+                    Map.of(
+                            "seed",
+                            seed,
+                            "faultCounts",
+                            faultCountsByType,
+                            "splitCount",
+                            splitCount,
+                            "movedShardCount",
+                            movedShardCount));
         }
     }
 
@@ -137,7 +158,8 @@ public final class ChaosCommand implements Callable<Integer> {
                 var moves = new MoveInjector(chaosCluster.getTemporaryCluster(), run)) {
             Thread.sleep(TimeUnit.SECONDS.toMillis(workload.warmupSeconds()));
             long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(workload.measuredSeconds());
-            var injector = new FaultInjector(chaosCluster, run, isSoak ? SOAK_SPARED_NODES : List.of());
+            var injector =
+                    new FaultInjector(chaosCluster, run, isSoak ? SOAK_SPARED_NODES : List.of(), isSecondSetOnly);
             List<Thread> threads = Arrays.stream(FaultType.Layer.values())
                     .map(layer -> new Thread(
                             () -> injectFaults(
@@ -161,9 +183,10 @@ public final class ChaosCommand implements Callable<Integer> {
             }
             run.recordEvent("no more faults");
             RunResult result = run.finishRun();
+            splitCount = run.getSplitCount();
             try {
                 checkNodesAreRunning(chaosCluster.getTemporaryCluster().getNodes(), cluster);
-                moves.finishChange();
+                movedShardCount = moves.finishChange();
                 cluster.waitUntilSettled(SETTLE_TIMEOUT);
                 if (!usesPostgres) chaosCluster.getTemporaryCluster().checkReplicasAgree();
             } catch (IOException e) {

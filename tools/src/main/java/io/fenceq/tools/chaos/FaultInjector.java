@@ -41,10 +41,12 @@ final class FaultInjector {
     private final List<String> brokers;
     private final List<String> stores;
     private final List<String> sparedNodes;
+    private final boolean isSecondSetOnly;
     private int storeRestartCount;
 
     /** No fault ends the process of one of {@code sparedNodes}, which holds at most one node of each role. */
-    FaultInjector(ChaosCluster chaosCluster, LoadRun run, List<String> sparedNodes) {
+    FaultInjector(ChaosCluster chaosCluster, LoadRun run, List<String> sparedNodes, boolean isSecondSetOnly) {
+        this.isSecondSetOnly = isSecondSetOnly;
         this.sparedNodes = sparedNodes;
         this.chaosCluster = chaosCluster;
         this.temporary = chaosCluster.getTemporaryCluster();
@@ -56,8 +58,12 @@ final class FaultInjector {
                 : cluster.getStores().stream().map(ClusterNode::name).toList();
     }
 
-    /** A fault of the store affects set 0, which always has shards. Half of them affect the second set at the same time. */
+    /** By default, a fault of the store affects set 0, which always has shards. Half of them affect the second set at the same time. */
     void injectFault(Fault fault) throws IOException, InterruptedException {
+        if (isSecondSetOnly && isFaultOfOneSet(fault.type())) {
+            injectFault(fault, 1);
+            return;
+        }
         int secondSetIndex = isFaultOfOneSet(fault.type())
                 ? Math.floorMod(fault.seed(), temporary.listReplicaSets().size())
                 : 0;

@@ -50,14 +50,16 @@ final class MoveInjector implements AutoCloseable {
         }
     }
 
-    /** Requires that all faults have ended. */
-    void finishChange() throws IOException, InterruptedException {
-        if (processes.isEmpty()) return;
+    /** Requires that all faults have ended. Returns the number of shards that had moved before this call. */
+    long finishChange() throws IOException, InterruptedException {
+        if (processes.isEmpty()) return 0;
         close();
-        run.recordEvent(countMovedShards() + " shards have moved at least once");
+        long movedShardCount = countMovedShards();
+        run.recordEvent(movedShardCount + " shards have moved at least once");
         Process process = startCommand();
         if (!process.waitFor(FINAL_TIMEOUT.toSeconds(), TimeUnit.SECONDS) || process.exitValue() != 0)
             throw new IOException("the last change of the replica sets failed; see " + getLogFile());
+        return movedShardCount;
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -30,6 +31,8 @@ final class GroupSplitter {
     private final long[] reportedTaskCounts;
     /** By the index of a group's first queue. */
     private final Map<Integer, Integer> requestedCountsByQueue = new HashMap<>();
+
+    private final AtomicInteger splitCount = new AtomicInteger();
 
     GroupSplitter(RunContext context, FenceqClient client, Consumer<String> events) {
         this.context = context;
@@ -69,6 +72,10 @@ final class GroupSplitter {
                 });
     }
 
+    int getSplitCount() {
+        return splitCount.get();
+    }
+
     private void splitGroup(int queueIndex, int partitionCount) {
         String group = context.codec().getGroupName(queueIndex);
         Request.Builder request = Request.newBuilder();
@@ -78,6 +85,7 @@ final class GroupSplitter {
         long startNanos = System.nanoTime();
         client.callAsync(request.build()).whenComplete((response, error) -> {
             if (error == null) {
+                splitCount.incrementAndGet();
                 events.accept("split " + group + " into " + partitionCount + " partitions, answered after "
                         + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) + " ms");
             } else if (!isOvertaken(queueIndex, partitionCount)) {

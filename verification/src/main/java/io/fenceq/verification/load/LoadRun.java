@@ -273,6 +273,11 @@ public final class LoadRun implements AutoCloseable {
         requireNonNull(splitter).splitRandomGroup(random);
     }
 
+    /** Returns the number of splits that the cluster has confirmed. */
+    public int getSplitCount() {
+        return splitter == null ? 0 : splitter.getSplitCount();
+    }
+
     /** Returns the current value of a counter that is kept during the load. */
     public long getCount(Counter counter) {
         return switch (counter) {

@@ -6,6 +6,7 @@ Checks that missed a failure, and the test harness. The [journal](../../README.m
 - [Five tests had become weaker](five-weakened-tests.md)
 - [Runs passed with a stall of some shards](stall-of-some-shards-passed.md)
 - [Runs passed with failed enqueues and stalls](runs-passed-with-failed-enqueues.md)
+- [A run counted its failed enqueues, but dropped their errors](failed-enqueues-without-cause.md)
 - [The simulation excused every cancelled lease in a purged queue](checker-excused-leases-after-purge.md)
 - [The soak test did not judge its memory samples](soak-ignored-memory.md)
 - [Two checkers raised false alarms](false-alarms-of-two-checkers.md)

@@ -241,6 +241,12 @@ public final class LoadRun implements AutoCloseable {
                 values.dispatchMaxMillis(),
                 checker.getViolations().getCount());
         // Printed now, because a generator that is killed writes no report.
+        Throwable enqueueError = statistics.takeFirstEnqueueError();
+        if (enqueueError != null) {
+            printProgress(
+                    "       - %,d enqueues have failed so far; this second's first error: %s",
+                    statistics.getCount(Counter.FAILED_ENQUEUE), enqueueError);
+        }
         List<String> descriptions = checker.getViolations().getDescriptions();
         for (; printedViolationCount < descriptions.size(); printedViolationCount++) {
             printProgress("       ! %s", descriptions.get(printedViolationCount));

@@ -186,7 +186,7 @@ final class ProducerPool implements AutoCloseable {
             context.checkRetryable(error, "an enqueue");
             resumeKey(client, history.getDescription());
         }
-        context.statistics().incrementCounter(Counter.FAILED_ENQUEUE);
+        context.statistics().recordEnqueueFailure(error);
     }
 
     private void resumeKey(FenceqClient client, TaskDescription task) {

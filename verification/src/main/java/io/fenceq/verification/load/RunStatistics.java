@@ -9,8 +9,10 @@ import io.fenceq.verification.report.TimelineSecond;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** The counters and histograms of a run. Any thread records without blocking; one thread at a time reads. */
 final class RunStatistics implements DispatchListener {
@@ -33,6 +35,7 @@ final class RunStatistics implements DispatchListener {
     private final Map<Counter, LongAdder> counters = new EnumMap<>(Counter.class);
     private final Map<Counter, Long> previousCounts = new EnumMap<>(Counter.class);
     private final Map<Latency, LatencySeries> series = new EnumMap<>(Latency.class);
+    private final AtomicReference<@Nullable Throwable> firstEnqueueError = new AtomicReference<>();
     private volatile long measuredStartNanos = Long.MAX_VALUE;
     private volatile long measuredEndNanos = Long.MAX_VALUE;
 
@@ -80,6 +83,17 @@ final class RunStatistics implements DispatchListener {
     void recordAcknowledgment(TaskDescription task, long nowNanos) {
         incrementCounter(Counter.ACKNOWLEDGED);
         recordLatency(Latency.ENQUEUE, task.scheduledNanos(), nowNanos - task.scheduledNanos());
+    }
+
+    void recordEnqueueFailure(Throwable error) {
+        firstEnqueueError.compareAndSet(null, error);
+        incrementCounter(Counter.FAILED_ENQUEUE);
+    }
+
+    /** Returns the first error since the previous call. Later ones are often its consequence, such as a suspended key. */
+    @Nullable
+    Throwable takeFirstEnqueueError() {
+        return firstEnqueueError.getAndSet(null);
     }
 
     void recordCompletion(long sentNanos) {

@@ -1,6 +1,7 @@
 package io.fenceq.verification.load;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.fenceq.verification.history.TaskDescription;
 import io.fenceq.verification.report.Counter;
@@ -28,6 +29,21 @@ class RunStatisticsTest {
         assertEquals(2, dispatch.p50());
         assertEquals(Double.POSITIVE_INFINITY, dispatch.p99());
         assertEquals(49, statistics.getCount(Counter.MEASURED_WAITED));
+    }
+
+    @Test
+    void reportsTheFirstEnqueueErrorOfEachIntervalOnce() {
+        var statistics = new RunStatistics();
+        var firstError = new IllegalStateException("timeout");
+        var laterError = new IllegalStateException("suspended key");
+        statistics.recordEnqueueFailure(firstError);
+        statistics.recordEnqueueFailure(laterError);
+
+        assertEquals(firstError, statistics.takeFirstEnqueueError());
+        assertNull(statistics.takeFirstEnqueueError());
+        statistics.recordEnqueueFailure(laterError);
+        assertEquals(laterError, statistics.takeFirstEnqueueError());
+        assertEquals(3, statistics.getCount(Counter.FAILED_ENQUEUE));
     }
 
     @Test

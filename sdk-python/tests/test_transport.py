@@ -131,6 +131,20 @@ def test_upload_that_a_proxy_buffers_is_sent_once(broker: StubBroker, test_end: 
     assert len([request for _, _, request in broker.requests if request["tasks"]]) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=FenceqError, reason="the link probe takes the round trip for transfer time")
+def test_large_request_to_a_lost_broker_is_repeated_despite_a_long_round_trip(
+    broker: StubBroker, test_end: threading.Event, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def answer_after_round_trip(handler: StubHandler) -> None:
+        test_end.wait(0.3)
+        handler.answer_change(next(request for _, _, request in broker.requests))
+
+    monkeypatch.setattr("fenceq._transport._RESPONSE_TIMEOUT_SECONDS", 6.0)
+    broker.script = [lambda _: test_end.wait(60), *[answer_after_round_trip] * 4]
+    with Client(broker.address, ClientOptions(call_timeout=timedelta(seconds=15))) as client:
+        assert client.enqueue_task("q", TaskRequest("charge", bytes(1 << 20))).task_id == 1
+
+
 def test_failure_before_the_connection_moves_to_the_next_broker(
     broker: StubBroker, monkeypatch: pytest.MonkeyPatch
 ) -> None:

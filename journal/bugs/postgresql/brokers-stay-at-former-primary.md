@@ -6,7 +6,8 @@
 
 **Fix.** After a connection to a primary whose commits wait for a missing standby, the next one begins at the following host. The checks for lost commits apply there as before.
 The query at first ran before the session's settings, and a second tester showed that it then fails with `standard_conforming_strings = off`.
+That tester also showed that a silent standby stays listed for `wal_sender_timeout`, so a timeout of any statement now advances the host too.
 
 **Cost.** One more query per new connection, if the URL has several hosts.
 
-**Test.** `DataLossDetectorTest.leavesRunningFormerPrimaryWhoseCommitsLackAStandby` and `choosesAmongHostsDespiteNonstandardStrings`
+**Test.** `DataLossDetectorTest.leavesRunningFormerPrimaryWhoseCommitsLackAStandby`, `leavesServerAfterTimeoutOfAStatement` and `choosesAmongHostsDespiteNonstandardStrings`

@@ -11,3 +11,5 @@
 **Cost.** With such standbys, one synchronous commit per page. That commit would end the locks on refused rows, so new rows can wait for those for about 2 s. Neither was measured.
 
 **Tests.** `OutboxTest`: `relayDoesNotBecomeActiveOnStandby` and `enqueuesNoRowThatSynchronousStandbyLacks`.
+
+A second tester showed that `client_min_messages = error` hid the warning of a cancelled wait. The relay now sets that parameter itself (`OutboxTest.noticesCancelledWaitForStandbyAlthoughDatabaseHidesWarnings`).

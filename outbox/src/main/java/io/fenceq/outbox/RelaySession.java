@@ -33,7 +33,7 @@ final class RelaySession implements AutoCloseable {
      */
     private static final String SETTINGS = """
             SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_sort = off; SET jit = off;
-            SET default_transaction_isolation = 'read committed'; SET synchronous_commit = off;
+            SET default_transaction_isolation = 'read committed'; SET synchronous_commit = off; SET client_min_messages = warning;
             SET idle_session_timeout = %1$s; SET idle_in_transaction_session_timeout = %1$s; SET tcp_user_timeout = %1$s""".formatted(TIMEOUT_MILLIS);
 
     /** No timeout of the server applies to a relay that stalls within a statement while its connection stays intact. */

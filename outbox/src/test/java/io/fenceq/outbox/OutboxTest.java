@@ -423,6 +423,27 @@ class OutboxTest {
         }
     }
 
+    @Test
+    void noticesCancelledWaitForStandbyAlthoughDatabaseHidesWarnings() throws Exception {
+        try (var primary = new LocalPostgres();
+                var standby = new LocalPostgres()) {
+            startReplicatedOutbox(primary, standby);
+            primary.changeSetting("client_min_messages", "error");
+            standby.kill();
+            try (var session = new RelaySession(createDataSource(primary))) {
+                var cancellation = new FutureTask<>(() -> {
+                    primary.waitUntilTrue(
+                            "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+                    return null;
+                });
+                new Thread(cancellation).start();
+
+                assertFails("ended early", session::awaitStandbys);
+                cancellation.get();
+            }
+        }
+    }
+
     private static void startReplicatedOutbox(LocalPostgres primary, LocalPostgres standby) throws Exception {
         primary.startAsPrimary();
         try (Connection writer = primary.openConnection("postgres")) {

@@ -143,7 +143,7 @@ public final class DatabaseUrl {
                 boolean canCommit = nextIndex == index || Standbys.hasQuorum(connection);
                 if (!canCommit) lastPrimaryIndex = nextIndex;
                 initializer.initializeConnection(connection);
-                if (canCommit) lastPrimaryIndex = index;
+                if (canCommit && index != firstIndex) lastPrimaryIndex = index;
                 return connection;
             } catch (SQLException | RuntimeException e) {
                 Session.closeConnection(connection);
@@ -155,6 +155,14 @@ public final class DatabaseUrl {
                 .filter(failure -> !UNABLE_TO_CONNECT_STATE.equals(failure.getSQLState()))
                 .findFirst()
                 .orElse(failures.get(0));
+    }
+
+    /** Returns the action for a timeout of {@code connection}, whose commit may wait for a silent standby that has been promoted. */
+    Runnable createTimeoutHandler(Connection connection) throws SQLException {
+        int index = hostLocations.indexOf(connection.getMetaData().getURL());
+        return () -> {
+            if (lastPrimaryIndex == index) lastPrimaryIndex = (index + 1) % hostLocations.size();
+        };
     }
 
     private static Connection connectToPrimary(String hostLocation, Properties properties) throws SQLException {

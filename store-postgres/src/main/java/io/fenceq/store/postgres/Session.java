@@ -3,6 +3,7 @@ package io.fenceq.store.postgres;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.store.StoreLayout;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -61,11 +62,13 @@ final class Session implements AutoCloseable {
     }
 
     private final Connection connection;
+    private final Runnable onTimeout;
     private Witness.Run run = Witness.Run.UNKNOWN;
     private Action precondition = () -> {};
 
-    private Session(Connection connection) {
+    private Session(DatabaseUrl url, Connection connection) throws SQLException {
         this.connection = connection;
+        onTimeout = url.createTimeoutHandler(connection);
     }
 
     static Connection openConfiguredConnection(DatabaseUrl url) throws SQLException {
@@ -79,7 +82,7 @@ final class Session implements AutoCloseable {
             if (!Schema.checkDatabase(connection).equals(layout)) {
                 throw Schema.createRefusal("the database now holds another cluster; restart this broker to join it");
             }
-            Session session = new Session(connection);
+            Session session = new Session(url, connection);
             session.executeQuery(TERMINATE_STALLED_SESSIONS, row -> {});
             check.checkNewSession(session);
             checkedSessions.add(session);
@@ -89,7 +92,7 @@ final class Session implements AutoCloseable {
 
     /** Connects without looking for lost commits, and refuses a URL with two primaries. */
     static Session openAtOnlyPrimary(DatabaseUrl url) throws SQLException {
-        return new Session(url.openConnection(connection -> {
+        return new Session(url, url.openConnection(connection -> {
             Schema.checkDatabase(connection);
             checkIsOnlyPrimary(url, connection);
         }));
@@ -148,6 +151,9 @@ final class Session implements AutoCloseable {
                 throwOnWarning(statement.getWarnings());
                 while (rows.next()) handler.handleRow(rows);
             }
+        } catch (SQLException e) {
+            reportTimeout(e);
+            throw e;
         }
     }
 
@@ -163,9 +169,18 @@ final class Session implements AutoCloseable {
     void runInTransaction(Action action) throws SQLException {
         connection.setAutoCommit(false);
         action.run();
-        connection.commit();
+        try {
+            connection.commit();
+        } catch (SQLException e) {
+            reportTimeout(e);
+            throw e;
+        }
         throwOnWarning(connection.getWarnings());
         connection.setAutoCommit(true);
+    }
+
+    private void reportTimeout(SQLException failure) {
+        if (failure.getCause() instanceof SocketTimeoutException) onTimeout.run();
     }
 
     /** A commit whose wait for a synchronous standby was cancelled succeeds with only a warning. That has no SQLSTATE of its own, and its text may be translated. */

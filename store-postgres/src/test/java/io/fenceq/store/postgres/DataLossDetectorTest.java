@@ -251,6 +251,18 @@ class DataLossDetectorTest {
         assertEquals(standby.getPort(), readPortOfNextConnection(url));
     }
 
+    /** The former primary lists a silent standby until wal_sender_timeout, so only a timeout shows that its commits wait. */
+    @Test
+    void leavesServerAfterTimeoutOfAStatement() throws Exception {
+        var url = DatabaseUrl.parse(getUrl() + "&socketTimeout=3");
+        try (Session session = Session.openAtOnlyPrimary(url)) {
+            standby.promote();
+            assertThrows(SQLException.class, () -> session.executeQuery("SELECT pg_sleep(60)", row -> {}));
+        }
+
+        assertEquals(standby.getPort(), readPortOfNextConnection(url));
+    }
+
     private static long readPortOfNextConnection(DatabaseUrl url) throws SQLException {
         try (Connection connection = Session.openConfiguredConnection(url);
                 Statement statement = connection.createStatement()) {

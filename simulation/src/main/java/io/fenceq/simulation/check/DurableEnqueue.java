@@ -56,6 +56,11 @@ final class DurableEnqueue implements Invariant {
                         task.expiresAtMillis >= ArchivedKeys.toFinalExpiry(getRetentionEndMillis(task)),
                         "the task key of %s expires early",
                         task);
+                checkInvariant(
+                        task.record.getExtraGraceMinutes() == computeExtraGraceMinutes(task),
+                        "%s has extraGraceMinutes=%s",
+                        task,
+                        task.record.getExtraGraceMinutes());
             }
             if (change.isNew()) checkNewTask(task, change.replaced());
         }
@@ -95,6 +100,11 @@ final class DurableEnqueue implements Invariant {
                     task,
                     other);
         }
+    }
+
+    /** The grace period is a 24th of the retention, and at least 5 minutes. No simulated client changes a queue's retention. */
+    private static long computeExtraGraceMinutes(CommittedTask task) {
+        return Math.max(0, task.queue.getSettings().getTaskKeyRetentionMillis() / 24 / 60_000 - 5);
     }
 
     private static long getRetentionEndMillis(CommittedTask task) {

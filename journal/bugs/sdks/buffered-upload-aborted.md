@@ -11,7 +11,7 @@ On a fast link that is a fraction of a second. With a real broker and that proxy
 
 **Rejected.** Interim responses of the broker would be exact, but HTTP proxies need not pass them on. `/healthz` answers before it has read a body.
 
-**Cost.** One refused request of 32 KiB, and new connections, for each large request that takes over 3.5 s. If the probe takes over 3.5 s itself, the upload is still sent twice.
+**Cost.** One refused request of 32 KiB, and new connections, for each large request that takes over 3.5 s. If the probe takes over 3.5 s itself, the upload is still sent twice. That happens where all connections share one buffer, as in a tunnel, and `test_upload_that_a_tunnel_buffers_is_sent_once` expects it.
 A second tester showed that the probe counts its round trips as transfer time, which is a [known issue](../../../docs/known-issues.md#other). Subtracting an empty probe was not tried.
 
 **Tests.** `test_upload_that_a_proxy_buffers_is_sent_once` and `TestUploadThatProxyBuffersIsSentOnce`. The former's stub had delayed only the first request, which no link does. It now delays each by its size, at the real timeouts.

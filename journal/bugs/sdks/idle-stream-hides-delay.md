@@ -8,6 +8,6 @@
 
 **Fix.** A producer's stream sends its time at least every 5 s. A smaller tolerance would only have moved the limit.
 
-**Left.** The SDKs of 0.5.0 send no such frames, and neither does a paused process. A delay of up to 1% of that silence is not measured.
+**Left.** The SDKs of 0.5.0 send no such frames, and neither does a paused process. A delay of up to 1% of that silence is not measured; `RequestAgeTest.knownIssueDelayedCopyOfALongIdleStreamCreatesNoTask` expects that.
 
 **Tests.** `ProducerTest.sendsItsTimeEveryFiveSecondsWhileIdle`, and `broker-connection.test.js`

@@ -8,6 +8,6 @@
 
 **Fix.** The first try lies between the age with that delay and the age without it. If the two ends give different answers, the owner refuses the try. A retry that states its age and is not delayed then gets the exact answer.
 
-**Cost.** A real repeat whose try is delayed across the retention's end now needs that retry. A delay of up to 250 ms still counts as exact, because every retry of a call from the retention's last milliseconds would otherwise be refused.
+**Cost.** A real repeat whose try is delayed across the retention's end now needs that retry. A delay of up to 250 ms still counts as exact, because every retry of a call from the retention's last milliseconds would otherwise be refused. `RequestAgeTest.knownIssueCallJustAfterTheRetentionIsNoDuplicateByAShortDelay` expects that failure.
 
 **Tests.** `RequestAgeTest`: `callAfterAPauseIsNoDuplicateByTheLengthOfThatPause` and `callOfAStreamWhoseClockHasStoodStillIsNoDuplicateByThatTime`.

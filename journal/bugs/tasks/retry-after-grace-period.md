@@ -12,6 +12,6 @@ The row stores its own, and a task that reuses the task key inherits it, because
 **Rejected.** A grace period as long as the retention needs no refusal, but doubles the archive. A limit that begins only once a queue is older than its retention would first show in production.
 
 **Cost.** 4% more retained rows, and 4 bytes in each before the archive's prefix compression. A call that is repeated for over 7 hours needs a resume, or for over 5 minutes if its queue has ever had a retention below 2.4 hours.
-Rows that 0.5.0 wrote still have no grace period. The simulation's check of a row's expiry now adds the row's own minutes.
+Rows that 0.5.0 wrote still have no grace period. The simulation's check of a row's expiry now adds the row's own minutes, and `DurableEnqueue` compares those with the queue's retention.
 
 **Tests.** `RequestAgeTest`: `callFromWithinTheRetentionCreatesNoTaskAfterTheGracePeriod`, `gracePeriodGrowsWithTheRetention`, `raisedRetentionDoesNotAdmitACallWhoseTaskIsForgotten` and `taskKeyThatIsReusedUnderALowerRetentionKeepsItsGracePeriod`.

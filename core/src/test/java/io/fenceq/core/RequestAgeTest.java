@@ -18,6 +18,7 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -213,6 +214,47 @@ class RequestAgeTest {
                         .flatMap(frame -> frame.getResponsesList().stream())
                         .map(response -> response.getProblem().getCode())
                         .toList());
+    }
+
+    @Test
+    void knownIssueCallJustAfterTheRetentionIsNoDuplicateByAShortDelay() throws TextFormat.ParseException {
+        enqueueTask("charge", "");
+        broker.call("complete_task {receipt: '" + broker.leaseTask("charge").getReceipt() + "'}");
+        broker.advanceMillis(RETENTION_MILLIS - 100);
+        List<ServerFrame> frames = new ArrayList<>();
+        var stream = broker.openStream(frames);
+        stream.onFrame(TextFormat.parse("worker_time_millis: 500", ClientFrame.class));
+        broker.advanceMillis(200);
+        broker.assertFails(TASK_NOT_FOUND, "get_task {queue: 'q' task_key: 'charge'}");
+
+        stream.onFrame(TextFormat.parse(
+                "worker_time_millis: 501 requests {" + formatEnqueue("charge", "") + "}", ClientFrame.class));
+        broker.advanceMillis(10);
+
+        boolean isDuplicate = frames.stream()
+                .flatMap(frame -> frame.getResponsesList().stream())
+                .anyMatch(response -> response.getEnqueueTask().getDuplicate());
+        KnownIssue.expectFailure("is a duplicate", () -> assertFalse(isDuplicate, "is a duplicate"));
+    }
+
+    /** The stream's second frame is sent before the task's first commit, and arrives 25 s later. */
+    @Test
+    void knownIssueDelayedCopyOfALongIdleStreamCreatesNoTask() throws TextFormat.ParseException {
+        var stream = broker.openStream(new ArrayList<>());
+        stream.onFrame(TextFormat.parse("worker_time_millis: 500", ClientFrame.class));
+        long idleMillis = 3_000_000;
+        broker.advanceMillis(idleMillis);
+        enqueueTask("charge", "");
+        broker.drainTasks();
+        broker.advanceMillis(RETENTION_MILLIS + 5_000);
+
+        stream.onFrame(TextFormat.parse(
+                "worker_time_millis: " + (500 + idleMillis) + " requests {" + formatEnqueue("charge", "") + "}",
+                ClientFrame.class));
+        broker.advanceMillis(10);
+
+        List<String> taskKeys = broker.drainTasks();
+        KnownIssue.expectFailure("repeated tasks", () -> assertEquals(List.of(), taskKeys, "repeated tasks"));
     }
 
     @Test

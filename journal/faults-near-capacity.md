@@ -3,7 +3,7 @@
 **Question for borrowed machines.** The development host is shared, and has no room for `peak`. At full size and 80% of what two machines carry, where does the time go
 after a kill, a pause, a cut and a return, and do leases of `peak-slow` expire? One machine of 32 cores answers that, with busy loops for a slower machine. Separate machines were not used again.
 
-**The goals were a longest wait of 3 s after a fault, 1 s after a return, and no expired lease.** Returns now mostly meet theirs. The other two are **missed.**
+**The goals were a longest wait of 3 s after a fault, 1 s after a return, and no expired lease.** At 80,000 tasks/s, three of six faults and five of six returns now meet theirs, and leases still expire, so all three are **missed.**
 
 ## Where the time goes
 
@@ -34,7 +34,14 @@ A machine that does 25 to 50% of its peers' work is no longer drained while they
 
 ## Runs
 
-Each figure is one run on a shared virtual machine, with the traces on. *Before* has only the third change. *By age* adds the admission of queues that are catching up in the order of their calls' age.
+These alternated on an idle host, without traces, with a warm-up of 30 s. All passed, except that 1,440 enqueues failed in the first run of 0.5.0 (85d4e60a).
+
+| Longest wait (s), at 80,000 tasks/s | Kill | Restart 12 s later | Cut | Its end 12 s later |
+|---|---|---|---|---|
+| 0.5.0 | 11.5; 10.7; 5.3 | 35; 20; 1.4 | 33; 16; 2.1 | 28; 5.8; 0.9 |
+| **0.5.1** (fe48e734) | 4.7; 3.6; 1.8 | 2.5; 0.5; 0.2 | 5.6; 1.9; 2.5 | 0.9; 0.7; 0.2 |
+
+Each further figure is one run on a shared virtual machine, with the traces on. *Before* has only the third change. *By age* adds the admission of queues that are catching up in the order of their calls' age.
 
 | 100,000 tasks/s, and four busy loops on one machine's 6 cores for 60 s | Before | After |
 |---|---|---|

@@ -44,3 +44,4 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [A local broker stayed at a tenth of its capacity after an overload](young-generation-shrinks.md)
 - [Under overload, the SDKs sent each enqueue just before its deadline](enqueues-sent-too-late.md)
 - [Concurrent queries hung a broker in full collections](queries-without-memory-budget.md)
+- [The feed records of wide groups prevented a takeover](feed-records-prevent-takeover.md)

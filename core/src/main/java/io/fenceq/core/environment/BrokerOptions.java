@@ -77,6 +77,11 @@ public record BrokerOptions(
         return maxLeases / 2;
     }
 
+    /** Returns how many feeds an owner keeps in memory although they are unused. One takes a tenth as much as a lease. */
+    public int getMaxFeeds() {
+        return maxLeases / 2;
+    }
+
     /** Returns limits in proportion to this JVM's maximum heap size. */
     public static BrokerOptions getDefaults() {
         long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), 8L << 30);

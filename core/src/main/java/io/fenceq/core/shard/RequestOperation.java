@@ -130,7 +130,7 @@ public abstract class RequestOperation extends TimedOperation {
         QueuePartition partition = requirePartition(request.getQueueIds(0));
         if (!partition.isLoaded()) return null;
         if (openPartition(partition)) return partition;
-        reject(Rejection.PARTITION_OUTDATED);
+        if (!isWaiting()) reject(Rejection.PARTITION_OUTDATED);
         return null;
     }
 
@@ -138,10 +138,14 @@ public abstract class RequestOperation extends TimedOperation {
      * Creates a loaded partition that is absent and lazy. Returns whether it accepts tasks: one that is being deleted may
      * belong to an earlier queue of the same name. The request's route and the partition must also have the latest split that
      * the shard knows, so no owner serves a key for a gateway that would not have asked the key's present partition.
+     * Also returns false if the operation must wait for the group's feed.
      */
     public final boolean openPartition(QueuePartition partition) {
         QueueDescriptor queue = partition.isAbsent() ? findLazyQueue(partition.getQueueId()) : null;
-        if (queue != null && hasPartitionInShard(queue.getGroup())) partition.create(queue);
+        if (queue != null && hasPartitionInShard(queue.getGroup())) {
+            if (!shard.feeds.cache.requireFeed(this, queue.getGroup().getGroupId())) return false;
+            partition.create(queue);
+        }
         if (!partition.acceptsTasks()) return false;
         GroupRecord group = partition.getDescriptor().getGroup();
         shard.adoptSplit(group);

@@ -80,7 +80,7 @@ public final class Shard implements Preloadable {
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener, this::hasFeed);
         operations = new OperationScheduler(
                 storage, partitions, combinedTasks, resources.getOperationMemory(location.group()));
-        feeds = new Feeds(storage, partitions);
+        feeds = new Feeds(storage, partitions, resources.feedBudget);
         lifecycle = new TaskLifecycle(
                 storage,
                 partitions,
@@ -264,6 +264,7 @@ public final class Shard implements Preloadable {
         leaseScanner.close();
         partitions.resident.close();
         partitions.close();
+        feeds.cache.close();
     }
 
     private final class OperationStarter implements PartitionOperations {
@@ -295,6 +296,16 @@ public final class Shard implements Preloadable {
                     if (!isWaiting()) onLoaded.run();
                 }
             });
+        }
+
+        @Override
+        public boolean isFeedLoaded(long groupId) {
+            return feeds.cache.isLoaded(groupId);
+        }
+
+        @Override
+        public Runnable loadFeed(long groupId, Runnable onLoaded) {
+            return feeds.cache.loadFeed(groupId, onLoaded);
         }
 
         @Override

@@ -6,6 +6,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.StorePipelines;
 import io.fenceq.core.ratelimit.PermitPools;
+import io.fenceq.core.shard.feed.FeedCache;
 import io.fenceq.core.shard.filter.AncestorFilters;
 import io.fenceq.core.shard.operation.OperationMemory;
 import io.fenceq.core.shard.partition.BrokerLeases;
@@ -30,6 +31,7 @@ public final class ShardResources {
     final RowResources storage;
     final WaitingTaskBudget waitingTaskBudget;
     final AncestorFilters ancestorFilters;
+    final FeedCache.Budget feedBudget = new FeedCache.Budget();
     public final PartitionResources partitions;
     private final List<OperationMemory> operationMemoryByGroup = new ArrayList<>();
     private final AtomicLong usedOperationBytes = new AtomicLong();

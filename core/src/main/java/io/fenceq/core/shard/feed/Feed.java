@@ -21,6 +21,12 @@ public final class Feed {
     long committedOffset;
     boolean isChanged;
 
+    /** The sequence of the latest commit that writes the record. */
+    long writeSequence;
+
+    /** Maintained by {@link FeedCache}. */
+    boolean isPinned;
+
     /** The last row of the open batch. */
     Feeds.@Nullable EventRow openRow;
 

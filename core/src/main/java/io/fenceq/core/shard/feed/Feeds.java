@@ -10,7 +10,6 @@ import io.fenceq.core.environment.Preloadable;
 import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowEncoder;
-import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.FeedRecord;
 import io.fenceq.core.proto.FeedSettings;
@@ -24,9 +23,6 @@ import io.fenceq.protocol.v1.GroupEvent;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Mutations;
-import io.fenceq.store.ReadResult;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,36 +37,30 @@ public final class Feeds implements Preloadable {
 
     private static final int ROW_OVERHEAD_BYTES = 96;
 
+    public final FeedCache cache;
+
     private final ShardStorage storage;
     private int expectedRowBytes;
     private final Partitions partitions;
-    private final Long2ObjectMap<Feed> feedsByGroupId = new Long2ObjectOpenHashMap<>();
     private final List<Feed> changedFeeds = new ArrayList<>();
     private final List<EventRow> openRows = new ArrayList<>();
 
-    public Feeds(ShardStorage storage, Partitions partitions) {
+    public Feeds(ShardStorage storage, Partitions partitions, FeedCache.Budget budget) {
         this.storage = storage;
         this.partitions = partitions;
+        cache = new FeedCache(storage, partitions, budget);
     }
 
     @Override
     public int preloadMemory() {
-        return feedsByGroupId.size() + changedFeeds.size();
+        return cache.preloadMemory() + changedFeeds.size();
     }
 
-    public void loadRecord(ReadResult.Row row) {
-        long groupId = FeedRows.getGroupId(row.key());
-        feedsByGroupId.put(groupId, new Feed(groupId, RowValues.parseValue(FeedRecord.parser(), row.value())));
-    }
-
-    /** Returns the group's feed, which has {@code settings} unless it knows later ones. */
+    /** Returns the group's feed, which has {@code settings} unless it knows later ones. The group {@link FeedCache#isLoaded}. */
     @CanIgnoreReturnValue
     public Feed applySettings(long groupId, FeedSettings settings) {
-        Feed feed = feedsByGroupId.get(groupId);
-        if (feed == null) {
-            feed = new Feed(groupId, FeedRecord.getDefaultInstance());
-            feedsByGroupId.put(groupId, feed);
-        }
+        Feed feed = cache.findLoadedFeed(groupId);
+        if (feed == null) feed = cache.addFeed(groupId, FeedRecord.getDefaultInstance());
         if (settings.getVersion() <= feed.settings.getVersion()) return feed;
         feed.setSettings(settings);
         markChanged(feed);
@@ -80,14 +70,14 @@ public final class Feeds implements Preloadable {
 
     /** Returns whether the tasks of {@code group} write events. */
     public boolean isEnabled(GroupRecord group) {
-        Feed feed = feedsByGroupId.isEmpty() ? null : feedsByGroupId.get(group.getGroupId());
+        Feed feed = cache.findFeed(group.getGroupId());
         if (feed != null && feed.settings.getVersion() >= group.getFeed().getVersion()) return feed.getId() != 0;
         return group.getFeed().getFeedId() != 0;
     }
 
     /** Ends the waits of the group's readers, which must also watch its new partitions. */
     public void wakeReaders(long groupId) {
-        Feed feed = feedsByGroupId.get(groupId);
+        Feed feed = cache.findFeed(groupId);
         if (feed != null) storage.waiters.wakeAfterCommit(feed);
     }
 
@@ -147,7 +137,7 @@ public final class Feeds implements Preloadable {
         // A partition that the group has gained can have a task before any request has copied the settings here.
         Feed feed = group.hasFeed()
                 ? applySettings(group.getGroupId(), group.getFeed())
-                : feedsByGroupId.isEmpty() ? null : feedsByGroupId.get(group.getGroupId());
+                : cache.findLoadedFeed(group.getGroupId());
         if (feed == null || feed.getId() == 0) return null;
         if (feed.openRow == null || feed.openRow.output.size() >= MAX_ROW_BYTES) {
             feed.openRow = new EventRow(feed);
@@ -162,6 +152,7 @@ public final class Feeds implements Preloadable {
         storage.tenure.requestCommit(ROW_OVERHEAD_BYTES);
         if (!feed.isChanged) changedFeeds.add(feed);
         feed.isChanged = true;
+        feed.writeSequence = storage.tenure.getOpenSequence();
     }
 
     /** Consecutive events of one feed in one commit. */

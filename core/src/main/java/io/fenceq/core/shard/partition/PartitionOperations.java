@@ -27,6 +27,12 @@ public interface PartitionOperations {
     /** Reads the partition of {@code queueId}, and then runs {@code onLoaded} unless the shard has closed. */
     void startLoad(long queueId, Runnable onLoaded);
 
+    /** A partition can record events at any time, so it is not loaded before this holds for its group. */
+    boolean isFeedLoaded(long groupId);
+
+    /** Reads a feed that is not loaded. Returns the action that cancels the read. */
+    Runnable loadFeed(long groupId, Runnable onLoaded);
+
     void startScan(QueuePartition partition, ReadyScan scan);
 
     /** Starts a pass of {@link SharedDelay} over the partition's delayed tasks. */

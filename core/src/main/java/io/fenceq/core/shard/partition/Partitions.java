@@ -14,6 +14,8 @@ import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -117,11 +119,24 @@ public final class Partitions implements Preloadable {
             partition = addPartition(queueId);
             IdlePartitionCache.IdleRecord record = idleRecords.removeRecord(queueId);
             QueueDescriptor descriptor = record == null ? null : source.findLazyQueue(queueId);
-            if (record == null || descriptor == null) new PartitionRead(partition).start();
+            if (record == null
+                    || descriptor == null
+                    || !operations.isFeedLoaded(descriptor.getGroup().getGroupId()))
+                new PartitionRead(partition).start();
             else partition.restoreIdle(descriptor, record);
         }
         storage.rows.pin(partition);
         return partition;
+    }
+
+    /** Returns the groups of the partitions in memory that have their descriptor. */
+    public LongSet listGroupIds() {
+        var groupIds = new LongOpenHashSet();
+        for (QueuePartition partition : partitionsByQueueId.values()) {
+            if (!partition.isAbsent())
+                groupIds.add(partition.getDescriptor().getGroup().getGroupId());
+        }
+        return groupIds;
     }
 
     /** Adds a partition from the values of its two rows. The caller pins it at once. */
@@ -211,8 +226,18 @@ public final class Partitions implements Preloadable {
             pendingRowCount++;
             return storage.reader.readRow(key, key.length, value -> {
                 if (value != null) decoder.accept(value);
-                if (--pendingRowCount == 0) finish();
+                if (--pendingRowCount == 0) loadFeed();
             });
+        }
+
+        private void loadFeed() {
+            long groupId = partition.getDescriptor().getGroup().getGroupId();
+            if (partition.isAbsent() || operations.isFeedLoaded(groupId)) finish();
+            else partition.cancelLoad = operations.loadFeed(groupId, this::finishUnlessCancelled);
+        }
+
+        private void finishUnlessCancelled() {
+            if (!partition.isEvicted()) finish();
         }
 
         private void finish() {

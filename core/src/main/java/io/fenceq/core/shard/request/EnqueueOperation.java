@@ -400,7 +400,7 @@ final class EnqueueOperation extends RequestOperation {
         for (Item item : items) {
             if (!openPartition(item.partition)
                     || (item.predecessor != null && !openPartition(item.predecessor.partition))) {
-                reject(ShardResponse.Rejection.PARTITION_OUTDATED);
+                if (!isWaiting()) reject(ShardResponse.Rejection.PARTITION_OUTDATED);
                 return false;
             }
             long groupId = item.partition.getDescriptor().getGroup().getGroupId();

@@ -42,6 +42,7 @@ final class FeedOperation extends RequestOperation {
     @Override
     public void run() {
         if (request.hasSyncFeed()) {
+            if (!shard.feeds.cache.requireFeed(this, request.getSyncFeed().getGroupId())) return;
             shard.feeds.applySettings(
                     request.getSyncFeed().getGroupId(), request.getSyncFeed().getFeed());
             replyAfterCommit(ShardResponse.newBuilder());
@@ -58,6 +59,7 @@ final class FeedOperation extends RequestOperation {
                     "cursor precedes a restore or recovery, which may have undone events; read again without a cursor");
             return;
         }
+        if (!shard.feeds.cache.requireFeed(this, read.getGroupId())) return;
         Feed feed = shard.feeds.applySettings(read.getGroupId(), read.getSettings());
         endOffset = feed.getCommittedOffset();
         decidedOffset = feed.getEndOffset();

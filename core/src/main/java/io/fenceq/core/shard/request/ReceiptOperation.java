@@ -195,6 +195,7 @@ final class ReceiptOperation extends RequestOperation {
                     ErrorCode.INVALID_ARGUMENT,
                     "nextStep.queue=" + step.getQueue() + " is not in orderingGroup=" + group.getName());
         } else if (!openPartition(target) || target.getDescriptor().getGroup().getGroupId() != group.getGroupId()) {
+            if (isWaiting()) return;
             // After a commit, because a later owner may have applied an earlier copy of the request.
             replyAfterCommit(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.PARTITION_OUTDATED));
         } else if (checkDiskSpace(task, step.getSerializedSize())) {

@@ -39,6 +39,7 @@ public final class SyncPartitionOperation extends RequestOperation {
                     .setPartitionStatus(PartitionStatus.newBuilder().setAwaitsLabels(true)));
             return;
         }
+        if (!shard.feeds.cache.requireFeed(this, queue.getGroup().getGroupId())) return;
         QueueDescriptor previous = partition.getDescriptor();
         if (partition.isAbsent()) partition.create(queue);
         if (request.getSyncPartition().getAdvanceAckWatermark()

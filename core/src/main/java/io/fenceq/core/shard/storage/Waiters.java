@@ -51,7 +51,7 @@ public final class Waiters implements Preloadable {
         return waiter;
     }
 
-    private boolean contains(Object key) {
+    public boolean contains(Object key) {
         return !waitersByKey.isEmpty() && waitersByKey.containsKey(key);
     }
 

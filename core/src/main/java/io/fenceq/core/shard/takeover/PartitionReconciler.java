@@ -94,17 +94,26 @@ final class PartitionReconciler {
                 .toByteArray();
         reader.readRows(CATALOG_SHARD, List.of(queueKey, groupKey), result -> {
             byte[] group = result.values().get(1);
-            if (group != null) adoptGroup(RowValues.parseValue(GroupRecord.parser(), group));
             byte[] value = result.values().get(0);
             QueueDescriptor queue = value == null ? null : RowValues.parseValue(QueueDescriptor.parser(), value);
-            if (queue != null && queue.getQueueId() == partition.getQueueId()) syncPartition(queue, onReconciled);
-            else deletePartition(partition, onReconciled);
+            Runnable adoptQueue = () -> {
+                if (queue != null && queue.getQueueId() == partition.getQueueId()) syncPartition(queue, onReconciled);
+                else deletePartition(partition, onReconciled);
+            };
+            if (group == null) adoptQueue.run();
+            else adoptGroup(RowValues.parseValue(GroupRecord.parser(), group), adoptQueue);
         });
     }
 
-    private void adoptGroup(GroupRecord group) {
+    private void adoptGroup(GroupRecord group, Runnable onAdopted) {
+        // The name can belong to a later group than the partition's.
+        if (group.hasFeed() && !shard.feeds.cache.isLoaded(group.getGroupId())) {
+            shard.feeds.cache.loadFeed(group.getGroupId(), () -> adoptGroup(group, onAdopted));
+            return;
+        }
         shard.adoptSplit(group);
         if (group.hasFeed()) shard.feeds.applySettings(group.getGroupId(), group.getFeed());
+        onAdopted.run();
     }
 
     /** Only an empty queue can be deleted, so the lost commits had finished its own tasks, which must release their keys. The steps of other queues' tasks may have continued. */

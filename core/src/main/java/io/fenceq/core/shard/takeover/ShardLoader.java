@@ -103,6 +103,8 @@ public final class ShardLoader {
                 // A partition that is added to the index can be evicted only after its commit.
                 if (nextKey[0] == RowKeys.PARTITION && !hasValidIndex)
                     shard.tenure.afterCommit(() -> scanPage(nextKey));
+                else if (FeedRows.isRecordKey(nextKey) && shard.feeds.cache.isPartial())
+                    scanPage(RowKeys.forPartitionTotals());
                 else scanPage(nextKey);
             } else {
                 if (!hasValidIndex) shard.partitions.resident.finishRebuild();
@@ -148,7 +150,7 @@ public final class ShardLoader {
         return ByteBuffer.wrap(indexRow.key()).getLong(RowKeys.forPartitionTotals().length);
     }
 
-    /** Ends the load of the partitions, of the splits or of the catalog's record. */
+    /** Ends the load of the partitions, of a feed, of the splits or of the catalog's record. */
     private void finishLoad() {
         if (--pendingLoadCount > 0) return;
         combinedTasks.loadTasks(hasDataLossMarker || isCatalogRestored, () -> {
@@ -181,7 +183,7 @@ public final class ShardLoader {
             if (!hasDataLossMarker) shard.dataLoss.decode(row.value());
             hasDataLossMarker |= Arrays.equals(row.key(), DataLossMarker.createKey());
         } else if (FeedRows.isRecordKey(row.key())) {
-            shard.feeds.loadRecord(row);
+            shard.feeds.cache.addScannedRecord(row);
         } else if (row.key()[0] == RowKeys.FORMAT && row.key().length > 1) {
             if (hasDataLossMarker) shard.partitions.resident.discardStoredIndex();
             else loadIndexRow(row);
@@ -224,6 +226,11 @@ public final class ShardLoader {
         PartitionTotals countedTotals = countedTotalsByQueueId.remove(queueId);
         if (hasValidIndex && countedTotals == null) return;
         QueuePartition partition = shard.partitions.addStoredPartition(lastDescriptor, record);
+        long groupId = partition.getDescriptor().getGroup().getGroupId();
+        if (!shard.feeds.cache.isLoaded(groupId)) {
+            pendingLoadCount++;
+            shard.feeds.cache.loadFeed(groupId, this::finishLoad);
+        }
         if (countedTotals != null) {
             shard.partitions.resident.loadPartition(partition, countedTotals);
         } else {

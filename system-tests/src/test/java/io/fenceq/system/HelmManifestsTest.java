@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIfEnvironmentVariable(named = KubernetesTools.DIRECTORY_VARIABLE, matches = ".+")
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
@@ -122,6 +124,30 @@ class HelmManifestsTest {
         runKubectl("delete", "statefulset/fenceq-store", NAMESPACE_OPTION).assertSuccess("deleted");
         runHelm("upgrade", "fenceq", KubernetesTools.CHART, "--set=store.port=7600")
                 .assertSuccess("deployed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store.replicas=5", "store.storage.size=2Ti"})
+    void refusesARollbackPastAChangeOfTheStore(String change) throws Exception {
+        startApiServer();
+        runHelm("install", "fenceq", KubernetesTools.CHART, "--create-namespace")
+                .assertSuccess("deployed");
+        runKubectl("delete", "statefulset/fenceq-store", NAMESPACE_OPTION).assertSuccess("deleted");
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART, "--set=broker.replicas=4," + change)
+                .assertSuccess("deployed");
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART, "--set=broker.replicas=5," + change)
+                .assertSuccess("deployed");
+        String storeSpec = readField("statefulset/fenceq-store", "spec");
+
+        runHelm("rollback", "fenceq", "1").assertFailure("no-rollback-past-store-change");
+
+        assertEquals(storeSpec, readField("statefulset/fenceq-store", "spec"));
+        assertEquals("5", readField("statefulset/fenceq-broker", "spec.replicas"));
+        runKubectl("get", "serviceaccount/fenceq-init-1", NAMESPACE_OPTION).assertSuccess("fenceq-init-1");
+        runHelm("rollback", "fenceq", "3").assertSuccess("success");
+        runHelm("rollback", "fenceq", "2").assertSuccess("success");
+        assertEquals("4", readField("statefulset/fenceq-broker", "spec.replicas"));
+        runHelm("upgrade", "fenceq", KubernetesTools.CHART).assertSuccess("deployed");
     }
 
     @Test

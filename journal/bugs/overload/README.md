@@ -45,3 +45,4 @@ Admission control, throttling and the limits on heap and disk. The [journal](../
 - [Under overload, the SDKs sent each enqueue just before its deadline](enqueues-sent-too-late.md)
 - [Concurrent queries hung a broker in full collections](queries-without-memory-budget.md)
 - [The feed records of wide groups prevented a takeover](feed-records-prevent-takeover.md)
+- [Queues with unfinished tasks had no limit (partly open)](evicted-queues-without-limit.md)

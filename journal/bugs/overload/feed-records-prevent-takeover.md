@@ -15,4 +15,6 @@ A transition therefore still records its event without a read. An event for a fe
 
 **Cost.** None within the budget. Beyond it, loading a partition can take a second read, also for a group without a feed. The records of deleted groups stay in the store.
 
+**Open.** `Splits` has the same form. It cannot use this cache as it is: a takeover resumes the key reservations of every split, and each summary and probe lists all of a shard's splits.
+
 **Test.** `FeedCacheTest`

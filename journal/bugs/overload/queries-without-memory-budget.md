@@ -10,6 +10,8 @@
 
 The size of labels is known only from the catalog's answer. Charging the largest size in advance would have limited all `GetQueue` requests, which SQS calls make. So a descriptor that does not fit is dropped and read again.
 
+A read of one event also scans a row of up to 32 KiB, but counted as 128 bytes toward the size of a store request. So one request could have thousands of them. It now counts the row, unless the reader has caught up.
+
 **Cost.** A query that waits for a stalled shard keeps its reservation for up to 5 s, so many of them can delay others of their kind.
 
 **Test.** `QueryLimitTest`

@@ -5,11 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.FeedRows;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.protocol.v1.GroupEvent;
 import io.fenceq.protocol.v1.ListEventsResponse;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.store.ReadOperation;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** More feeds than an owner keeps in memory. */
+/** More feeds or splits than an owner keeps in memory. */
 class FeedCacheTest {
     private static final int SHARD_COUNT = 2;
     private static final int MAX_LEASES = 8;
@@ -41,6 +43,25 @@ class FeedCacheTest {
                 .filter(read -> read instanceof ReadOperation.Scan scan && FeedRows.isRecordKey(scan.fromKey()))
                 .count();
         assertTrue(pageCount <= SHARD_COUNT, "pageCount=" + pageCount);
+    }
+
+    @Test
+    void takeoverSkipsTheSplitsOfDeletedGroups() {
+        SingleBroker broker = createBroker(/* maxPageRows= */ 8);
+        for (int group = 0; group < 200; group++) {
+            broker.call("create_queue {queue: 'queue' ordering_group: 'group'}");
+            broker.call("update_group {group: 'group' partition_count: 2}");
+            broker.call("delete_queue {queue: 'queue'}");
+        }
+        broker.takeReads();
+
+        broker.restart();
+
+        long pageCount = broker.takeReads().stream()
+                .filter(read -> read instanceof ReadOperation.Scan scan && scan.fromKey()[0] == RowKeys.SPLIT)
+                .count();
+        KnownIssue.expectFailure(
+                "pageCount=", () -> assertTrue(pageCount <= 2 * SHARD_COUNT, "pageCount=" + pageCount));
     }
 
     @Test

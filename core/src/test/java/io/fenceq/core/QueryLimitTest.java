@@ -82,6 +82,20 @@ class QueryLimitTest {
         broker.call(HISTORY_QUERY);
     }
 
+    @Test
+    void countsAWholeRowOfEventsTowardTheSizeOfAStoreRequest() {
+        String tasks = IntStream.range(0, 500)
+                .mapToObj(index -> "tasks {queue: 'charges' task_key: 'batched" + index + "' payload: 'x'}")
+                .collect(Collectors.joining(" "));
+        broker.call("enqueue_tasks {" + tasks + "}");
+
+        for (List<Response> call : submitQueries("list_events {group: 'payments' page_size: 1}"))
+            assertEquals(1, broker.await(call).getListEvents().getEventsCount());
+
+        // 32 rows of 32 KiB fill maxBatchBytes.
+        assertTrue(broker.getMaxReadsPerRequest() <= 32, "readCount=" + broker.getMaxReadsPerRequest());
+    }
+
     private List<List<Response>> submitQueries(String query) {
         return Stream.generate(() -> broker.submit(query)).limit(QUERY_COUNT).toList();
     }

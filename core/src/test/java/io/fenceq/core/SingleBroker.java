@@ -93,6 +93,7 @@ final class SingleBroker implements Clock {
     private PeerConnector peerConnector = (member, listener) -> {
         throw new AssertionError("a single broker connected to " + member);
     };
+    private int maxReadsPerRequest;
     private long nowNanos;
     private long wallOffsetMillis;
     private long storeWallOffsetMillis;
@@ -199,6 +200,11 @@ final class SingleBroker implements Clock {
         List<ReadOperation> taken = List.copyOf(reads);
         reads.clear();
         return taken;
+    }
+
+    /** Returns the most reads that one store request has had. */
+    int getMaxReadsPerRequest() {
+        return maxReadsPerRequest;
     }
 
     void setSpaceLow(boolean isSpaceLow) {
@@ -483,6 +489,7 @@ final class SingleBroker implements Clock {
                 storeCallbacks.add(() -> callback.accept(Collections.nCopies(((List<?>) arguments[1]).size(), result)));
                 return null;
             }
+            if (isRead) maxReadsPerRequest = Math.max(maxReadsPerRequest, ((List<?>) arguments[1]).size());
             if (method.getName().equals("read"))
                 ((List<?>) arguments[1]).forEach(read -> reads.add((ReadOperation) read));
             if (method.getName().equals("write"))

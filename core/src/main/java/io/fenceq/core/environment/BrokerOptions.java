@@ -38,6 +38,8 @@ public record BrokerOptions(
         long filterBytes) {
     public static final int MAX_ID_BLOCK_SIZE = 1 << 20;
 
+    private static final int MIN_EVICTED_QUEUE_LIMIT = 4_096;
+
     public BrokerOptions {
         checkArgument(idBlockSize >= 1 && idBlockSize <= MAX_ID_BLOCK_SIZE, "idBlockSize=%s", idBlockSize);
         checkArgument(maxRequestsInFlight >= 1, "maxRequestsInFlight=%s", maxRequestsInFlight);
@@ -80,6 +82,14 @@ public record BrokerOptions(
     /** Returns how many feeds an owner keeps in memory although they are unused. One takes a tenth as much as a lease. */
     public int getMaxFeeds() {
         return maxLeases / 2;
+    }
+
+    /**
+     * Returns the number of queues with evicted partitions at which an owner refuses to start further backlogs. They then take over a
+     * third of the heap, which only {@link #filterBytes} follows beyond 8 GiB.
+     */
+    public long getMaxEvictedQueues() {
+        return Math.max(MIN_EVICTED_QUEUE_LIMIT, filterBytes / 192);
     }
 
     /** Returns limits in proportion to this JVM's maximum heap size. */

@@ -119,7 +119,18 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
 
     /** Like {@link #scanRows}, but the page ends with the row that reaches {@code maxBytes}. */
     public void scanBytes(byte[] fromKey, byte[] toKey, int maxRows, int maxBytes, Consumer<ReadResult.Rows> callback) {
-        enqueueScan(fromKey, toKey, maxRows, maxBytes, maxBytes, callback);
+        scanBytes(fromKey, toKey, maxRows, maxBytes, 0, callback);
+    }
+
+    /** {@code lastRowBytes} is the size by which that row may exceed {@code maxBytes}. */
+    public void scanBytes(
+            byte[] fromKey,
+            byte[] toKey,
+            int maxRows,
+            int maxBytes,
+            int lastRowBytes,
+            Consumer<ReadResult.Rows> callback) {
+        enqueueScan(fromKey, toKey, maxRows, maxBytes, (long) maxBytes + lastRowBytes, callback);
     }
 
     private void enqueueScan(

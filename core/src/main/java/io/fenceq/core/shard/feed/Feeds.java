@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Feeds implements Preloadable {
     /** A larger commit has several rows, so that a small page needs no large read. */
-    private static final int MAX_ROW_BYTES = 32 << 10;
+    public static final int MAX_ROW_BYTES = 32 << 10;
 
     private static final int ROW_OVERHEAD_BYTES = 96;
 

@@ -34,17 +34,24 @@ public final class EvictedQueues {
     private final Long2ObjectLinkedOpenHashMap<EvictedQueue> queuesById = new Long2ObjectLinkedOpenHashMap<>();
     private final LongLinkedOpenHashSet suspendedQueueIds = new LongLinkedOpenHashSet();
     private final Timers.Timer resumeTimer;
+    private final long maxCount;
     private final Consumer<EvictedQueue> listener;
 
     /** {@code listener} receives each queue whose {@link EvictedQueue#hasDispatchableTasks} may have changed. */
     EvictedQueues(Context context, Consumer<EvictedQueue> listener) {
         this.listener = listener;
+        maxCount = context.options.getMaxEvictedQueues();
         shardCount = context.layout.getShardCount();
         resumeTimer = context.timers.create(this::resumeOldestQueues);
     }
 
     public boolean isEmpty() {
         return queuesById.isEmpty();
+    }
+
+    /** Returns false if a new task would give {@code partition} a backlog whose eviction could exceed the limit. */
+    public boolean hasRoomFor(QueuePartition partition) {
+        return queuesById.size() < maxCount || !partition.isIdle() || queuesById.containsKey(partition.getQueueId());
     }
 
     public Stream<EvictedBacklog> listBacklogs() {

@@ -488,15 +488,20 @@ final class EnqueueOperation extends RequestOperation {
     private void checkNewTaskKey(Item item) {
         DeduplicationRow window = findOpenWindow(item);
         String expiry = EnqueueAge.findExpiry(shard, item.firstTryMillis, item.partition.getDescriptor());
+        boolean createsTask = window == null && formerCustody == null && !item.inherited.hasWindow();
         if (expiry != null) {
             refuseKey(item, ErrorCode.UNAVAILABLE, expiry);
-        } else if (window == null
-                && shard.tenure.isStoreSpaceLow()
-                && formerCustody == null
-                && !item.inherited.hasWindow()) {
+        } else if (createsTask && shard.tenure.isStoreSpaceLow()) {
             shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
             refuseKey(
                     item, ErrorCode.OVERLOADED, "the store's disk is nearly full; workers can still drain the queues");
+        } else if (createsTask && !shard.resources.partitions.evictedQueues.hasRoomFor(item.partition)) {
+            shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
+            refuseKey(
+                    item,
+                    ErrorCode.OVERLOADED,
+                    "broker " + shard.context.nodeName + " has too many queues with unfinished tasks for queue="
+                            + item.partition.getQueueName() + "; drain others, or add brokers or heap");
         } else if (window != null && requireNonNull(item.purgedWindows).isAwaitingPurge(window)) {
             // The purge would cancel the task that stands for this one, unless a worker completes it first.
             refuseKey(

@@ -11,6 +11,7 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.feed.Feed;
+import io.fenceq.core.shard.feed.Feeds;
 import io.fenceq.core.shard.split.Split;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GroupEvent;
@@ -87,6 +88,8 @@ final class FeedOperation extends RequestOperation {
     private void scanRows() {
         long feedId = read.getSettings().getFeedId();
         int maxRows = Math.max(1, read.getMaxEvents());
+        // The last row can also have these events, but a reader that keeps up has none.
+        long laterEventCount = Math.max(0, endOffset - read.getOffset() - maxRows);
         beginWait();
         shard.reader
                 .getBackgroundReader()
@@ -95,6 +98,7 @@ final class FeedOperation extends RequestOperation {
                         FeedRows.createOffsetBound(feedId, endOffset),
                         maxRows,
                         Math.max(1, Math.min(read.getMaxBytes(), maxRows * EXPECTED_EVENT_BYTES)),
+                        (int) Math.min(Feeds.MAX_ROW_BYTES, laterEventCount * EXPECTED_EVENT_BYTES),
                         page -> {
                             scannedRows = page;
                             endWait();

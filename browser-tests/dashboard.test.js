@@ -872,6 +872,66 @@ test("opens each page at its top", async () => {
   });
 });
 
+/** Asserts the correct behavior for an entry of docs/known-issues.md, and passes only while that assertion fails. */
+function expectFailure(assertCorrectBehavior) {
+  assert.throws(assertCorrectBehavior, assert.AssertionError, "remove expectFailure and its entry in the manual");
+}
+
+test("shows that a waiting task's key is paused (known issue)", async () => {
+  await callApi("PUT", "queues/held", { orderingGroup: "held" });
+  const tasks = ["held-1", "held-2"].map((taskKey) => ({ queue: "held", taskKey, orderingKey: "holder", payload: "" }));
+  await callApi("POST", "tasks", { tasks });
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, "held-2");
+    await page.getByRole("link", { name: "holder" }).click();
+    await clickButton(page, "Pause key");
+    await clickButton(page.getByRole("dialog"), "Pause");
+    await waitForHeading(page, "key paused");
+    await searchText(page, "held-2");
+    await waitForHeading(page, "held-2");
+    const text = await page.getByRole("main").innerText();
+    expectFailure(() => assert.match(text, /paused/i));
+  });
+});
+
+test("shows joined emoji as a search finds them (known issue)", async () => {
+  const taskKey = "coder-\u{1f469}\u200d\u{1f4bb}";
+  await callApi("PUT", "queues/emoji", { orderingGroup: "emoji" });
+  await callApi("POST", "queues/emoji/tasks", { taskKey, payload: "" });
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, taskKey);
+    await waitForHeading(page, "ready");
+    const heading = await page.getByRole("heading", { level: 1 }).textContent();
+    expectFailure(() => assert.ok(heading.includes(taskKey)));
+  });
+});
+
+test("restores the scroll position after Back (known issue)", async () => {
+  await createBacklog("revisited", 120);
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, "revisited");
+    await page.getByRole("link", { name: "Next page" }).waitFor();
+    await page.getByRole("link", { name: /^item-/ }).last().click();
+    await waitForHeading(page, "item-");
+    await page.goBack();
+    await page.getByRole("link", { name: "Next page" }).waitFor();
+    const offset = await page.evaluate(() => scrollY);
+    expectFailure(() => assert.ok(offset > 0));
+  });
+});
+
+test("fits the cluster's tables into a phone (known issue)", async () => {
+  await usePage(cluster.adminToken, async (page) => {
+    await page.getByRole("link", { name: "Cluster", exact: true }).click();
+    await page.getByRole("row", { name: /broker-1/ }).waitFor();
+    await page.setViewportSize({ width: 360, height: 740 });
+    const overflow = await page.evaluate(() =>
+      Math.max(...[...document.querySelectorAll(".scroll")].map((table) => table.scrollWidth - table.clientWidth)),
+    );
+    expectFailure(() => assert.equal(overflow, 0));
+  });
+});
+
 test("fits a key of 200 characters into a phone's tables", async () => {
   const longKey = "0123456789".repeat(20);
   const queue = `long-${"q".repeat(100)}`;

@@ -73,7 +73,7 @@ Packing the record of a task with one attempt saves 31 of 78 bytes by itself.
 | In blob files, from 768 bytes | 6.5 GB | 0.01 GB | 8.0 GB | 23 |
 
 RocksDB's own blob relocation stays off, because it rewrites the oldest blobs at each compaction whether or not any are deleted. It runs only once
-three quarters of the blob bytes are garbage. A rebuild of the key filter reads every blob, so that filter takes its full size as soon as blobs appear.
+three quarters of the blob bytes are garbage, or [the files are many and small](bugs/store-disks/small-blob-files-accumulate.md). A rebuild of the key filter reads every blob, so that filter takes its full size as soon as blobs appear.
 
 In a cluster, RocksDB then still delayed or stopped writes 91 times per node in a fill of 37 s at 40,000 tasks/s: the three groups shared one flush
 thread. With a thread per group, a fill of 43 s at 30,000 tasks/s had no such delay. The rates differ, so that is no exact comparison.

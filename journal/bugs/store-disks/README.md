@@ -10,6 +10,7 @@ Detecting corrupt, copied or rolled-back data of a store node. The [journal](../
 - [A crash during the restore of a 0.4.0 checkpoint could stop a node for good](checkpoint-without-term.md)
 - [A missing segment brought back a truncated entry](lost-middle-segment.md)
 - [A replaced archive file went unnoticed](replaced-archive-file.md)
+- [Small blob files accumulated, each with a file descriptor](small-blob-files-accumulate.md)
 - [A replica discarded committed entries for an incomplete leader](committed-entry-discarded.md)
 - [A replica that lost the end of its log counted as intact](lost-log-end.md)
 - [A replica that was restored in place counted as intact](restore-in-place.md)

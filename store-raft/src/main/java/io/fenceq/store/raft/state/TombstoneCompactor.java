@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.state;
 
+import java.io.File;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,6 +22,7 @@ import org.rocksdb.Slice;
 /**
  * Compacts tombstones away where they cost something: in a range that slowed a scan, in a dropped slot, and in a column family that is
  * mostly deleted rows. RocksDB's own compactions start only when data is written, so they leave a drained backlog on disk.
+ * It also merges small blob files, which RocksDB never does.
  */
 final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoCloseable {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
@@ -31,6 +33,13 @@ final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoClose
     private static final int REWRITTEN_PER_DROPPED_BYTE = 4;
     /** Limits these compactions to a third of the time. */
     private static final int DELAY_PER_COMPACTION_TIME = 2;
+
+    /** With more blob files than this, plus one per {@link #MIN_MEAN_BLOB_FILE_BYTES}, they are merged. */
+    private static final int MAX_SMALL_BLOB_FILES = 256;
+    /** Also bounds what the merges rewrite per flush. */
+    private static final long MIN_MEAN_BLOB_FILE_BYTES = 4 << 20;
+    /** A merge frees its input only at its end, and all groups of a node may merge at once. */
+    private static final int FREE_PER_MERGED_BYTE = 8;
 
     private final RowDatabase database;
     private final long minReclaimedBytes;
@@ -67,7 +76,7 @@ final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoClose
         for (RowFamily family : RowFamily.values()) {
             if (isMostlyDeleted(family)) compactRange(family, null, null);
         }
-        if (compactDroppedSlots() && hasMostlyDeletedBlobs()) rewriteBlobs();
+        if (compactDroppedSlots() && (hasMostlyDeletedBlobs() || needsBlobMerge())) rewriteBlobs();
         return CHECK_INTERVAL.plusNanos(DELAY_PER_COMPACTION_TIME * (System.nanoTime() - startNanos));
     }
 
@@ -160,6 +169,16 @@ final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoClose
                 ? liveBytes / REWRITTEN_PER_DROPPED_BYTE
                 : RECLAIMED_PER_REWRITTEN_BYTE * liveBytes;
         return garbageBytes > Math.max(minReclaimedBytes, limitBytes);
+    }
+
+    /** Each flush writes a blob file, which stays open once read. One with hashes of task keys lives for their retention. */
+    private boolean needsBlobMerge() throws RocksDBException {
+        ColumnFamilyHandle handle = database.getHandle(RowFamily.SCANNED);
+        long fileCount = database.getRocksDb().getLongProperty(handle, "rocksdb.num-blob-files");
+        long totalBytes = database.getRocksDb().getLongProperty(handle, "rocksdb.live-sst-files-size")
+                + database.measureBlobFileBytes(RowFamily.SCANNED);
+        return fileCount > MAX_SMALL_BLOB_FILES + totalBytes / MIN_MEAN_BLOB_FILE_BYTES
+                && new File(database.getRocksDb().getName()).getUsableSpace() > FREE_PER_MERGED_BYTE * totalBytes;
     }
 
     /** Relocation is otherwise off, because it would rewrite a waiting backlog's payloads at every compaction. */

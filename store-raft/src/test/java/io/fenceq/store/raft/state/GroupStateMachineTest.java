@@ -339,6 +339,27 @@ final class GroupStateMachineTest {
     }
 
     @Test
+    void mergesTheBlobFilesOfManySmallFlushes() throws IOException {
+        int flushCount = 300;
+        try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            for (int row = 0; row < flushCount; row++) {
+                byte[] key = createKey(SCANNED, row);
+                replica.commitMutations(0, mutations -> mutations.put(key, Arrays.copyOf(key, 1_000), NEVER_EXPIRES));
+                replica.flushState();
+            }
+
+            File databaseDirectory =
+                    replica.getStateDirectory().resolve("current").toFile();
+            retryUntil(
+                    () -> databaseDirectory.list((parent, name) -> name.endsWith(".blob")).length,
+                    fileCount -> fileCount < flushCount / 3);
+            replica.restart();
+            for (int row = 0; row < flushCount; row++)
+                assertArrayEquals(Arrays.copyOf(createKey(SCANNED, row), 1_000), getValue(replica, SCANNED, row));
+        }
+    }
+
+    @Test
     void neitherCopiesNorServesACorruptLargeValue() throws IOException {
         try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
             putLargeRows(replica, 3);

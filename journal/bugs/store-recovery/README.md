@@ -2,6 +2,7 @@
 
 `store recover`, and lost disks that return. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [A copy of a store with added replicas joined its original](copy-joins-original.md)
 - [A copy of an abandoned history replaced shards of an intact set](abandoned-history-replaces-intact-set.md)
 - [A duplicate let the rest of its batch pass a recovery](duplicate-leads-batch-past-recovery.md)
 - [A group reused task IDs after the catalog lost its deletion](lost-deletion-reuses-task-ids.md)

@@ -72,6 +72,13 @@ public final class NodeIdentity {
             checkSettings(record.getCluster());
             clusterIdFuture.complete(getClusterId());
         }
+        String address = options.peers().getOrDefault(options.nodeName(), "");
+        boolean hasMoved =
+                !record.getAddress().isEmpty() && !record.getAddress().equals(address);
+        NodeRecord.Builder next = record.toBuilder().setAddress(address);
+        // They may be those of a running original, which has the same names and cluster ID. renewSentinel saves this.
+        if (hasMoved || isCopiedDirectory()) next.clearLearnedAddresses();
+        record = next.build();
     }
 
     public static @Nullable NodeRecord readRecord(Path directory) throws IOException {

@@ -1,0 +1,16 @@
+# A copy of a store with added replicas joined its original
+
+**Found by** an independent tester (a model), while it tried the fix for clients that reached an original.
+
+**How it showed.** Two replicas had been replaced. Copies of all three ran at new addresses and were recovered. At a staggered restart, they called the original's added nodes. Those took the copy's later
+recovery for their own, discarded their data, and lost all 40 tasks that they had confirmed since.
+
+**Cause.** A node stores the addresses of added members, and tries them whenever the one in `--nodes` fails. A copy inherited them, and has the same names and cluster ID.
+
+**Fix.** A node forgets those addresses if its directory is a copy, or if its own address has changed, which also covers block-level snapshots. It stores its address for that.
+
+**Cost.** Such a node needs a current replica in `--nodes`, or one that calls it.
+
+**Left.** 0.5.0 did not store the address, so a block-level snapshot of its nodes is not recognized.
+
+**Test.** `NodeIdentityTest`

@@ -11,6 +11,6 @@ recovery for their own, discarded their data, and lost all 40 tasks that they ha
 
 **Cost.** Such a node needs a current replica in `--nodes`, or one that calls it.
 
-**Left.** 0.5.0 did not store the address, so a block-level snapshot of its nodes is not recognized.
+0.5.0 did not store that address, so the first start on its data forgets the learned addresses of all names in `--nodes`. That covers a snapshot that lists all members, as the manual requires.
 
 **Test.** `NodeIdentityTest`

@@ -78,6 +78,8 @@ public final class NodeIdentity {
         NodeRecord.Builder next = record.toBuilder().setAddress(address);
         // They may be those of a running original, which has the same names and cluster ID. renewSentinel saves this.
         if (hasMoved || isCopiedDirectory()) next.clearLearnedAddresses();
+        // A record without an address cannot show a move, so the options override it once.
+        if (record.getAddress().isEmpty()) options.peers().keySet().forEach(next::removeLearnedAddresses);
         record = next.build();
     }
 

@@ -49,9 +49,28 @@ final class NodeIdentityTest {
             assertEquals(Map.of(), startNode(directory, "127.0.0.1:2").getLearnedAddresses());
     }
 
+    /** Such a record may be in a snapshot, whose options list all members. An added member also announces its address. */
+    @Test
+    void prefersTheOptionsToLearnedAddressesOfAnEarlierRelease() throws IOException {
+        new Disk()
+                .writeRecord(
+                        directory.resolve("node"),
+                        NodeIdentity.readRecord(directory).toBuilder()
+                                .clearAddress()
+                                .putLearnedAddresses("e", "127.0.0.1:5")
+                                .build());
+
+        NodeIdentity identity = startNode(directory, Map.of("a", ADDRESS, "e", "127.0.0.1:15"));
+
+        assertEquals(ADDED_MEMBERS, identity.getLearnedAddresses());
+    }
+
     private static NodeIdentity startNode(Path nodeDirectory, String address) throws IOException {
-        var options =
-                new ConsensusOptions(nodeDirectory, "a", "", Map.of("a", address), 1, "", TransportSecurity.PLAINTEXT);
+        return startNode(nodeDirectory, Map.of("a", address));
+    }
+
+    private static NodeIdentity startNode(Path nodeDirectory, Map<String, String> peers) throws IOException {
+        var options = new ConsensusOptions(nodeDirectory, "a", "", peers, 1, "", TransportSecurity.PLAINTEXT);
         var identity = new NodeIdentity(options, new Disk());
         identity.renewSentinel();
         return identity;

@@ -12,6 +12,8 @@
 
 **Fix.** The age is that of the oldest tasks in recent leases. It counts beyond 20 s if the selector's whole backlog is short. Permits are divided by the backlog times its age. [The runs of chaos](../../chaos-waits.md) has the options.
 
+**Open.** `chaos` still fails on some seeds that restart all nodes, and the gain has been shown only in the simulation.
+
 **Cost.** A batch also takes up to half of the turns for its last 20 s of work. A young partition gets fewer permits beside an old backlog of its queue, but still one.
 
 **Test.** `TaskAgeTest.givesTurnsByAgeToABacklogThatYoungTasksPass` and `givesTurnsByAgeAfter20SecondsOnlyToAShortBacklog`, `LeaseLimitScenarioTest.givesMorePermitsToThePartitionWithTheOlderBacklog`.

@@ -2,6 +2,7 @@
 
 Admission control, throttling and the limits on heap and disk. The [journal](../../README.md) lists the design decisions and the other subsystems.
 
+- [A dispatch rate limit slowed enqueues](rate-limit-paces-enqueues.md)
 - [A saturated broker kept its shards beside idle peers](saturated-broker-keeps-shards.md)
 - [Every shard waited for the whole takeover](takeover-opens-all-shards-last.md)
 - [A burst of unread streams exhausted a broker's heap](unread-stream-flood.md)

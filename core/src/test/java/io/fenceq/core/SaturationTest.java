@@ -2,9 +2,12 @@ package io.fenceq.core;
 
 import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.LoadModel.Load;
+import io.fenceq.core.access.Principal;
+import io.fenceq.protocol.v1.Request;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -90,6 +93,21 @@ class SaturationTest {
         model.runSeconds(1);
 
         expectFailure("tasks still wait", () -> assertTrue(load.getDispatchP99Millis() < 1_000, "tasks still wait"));
+    }
+
+    /** With so few slots, no credit is prefetched, as with polls. Pacing would halve the enqueues. */
+    @Test
+    void doesNotPaceEnqueuesByTheLeasesOfARateLimitedQueue() {
+        model.setRoundTripMillis(2, 2);
+        Load load = model.addLoad("load", 1).startWorker(32);
+        Request.Builder update = Request.newBuilder();
+        update.getUpdateQueueBuilder().setQueue("load0").getSettingsBuilder().setMaxDispatchPerSecond(2_000);
+        model.getGateway().submit(Principal.ANONYMOUS, update.build(), response -> assertFalse(response.hasProblem()));
+        load.tasksPerSecond = 3 * ROWS_PER_SECOND / 2;
+        model.runSeconds(4);
+        model.runSeconds(4);
+
+        assertRateAtLeast(0.6 * ROWS_PER_SECOND, 4 * load.tasksPerSecond - load.refusedCount, 4);
     }
 
     /** Runs the first 4 s of three times the capacity. */

@@ -211,9 +211,12 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
 
     @Override
     public void onTaskLeased(QueuePartition partition, @Nullable TaskState lateState) {
-        long backlogCount = partition.countTasks(TaskState.READY)
-                + partition.countTasks(TaskState.WAITING)
-                - partition.countTasks(TaskState.LEASED);
+        // The backlog behind a queue's limit is intended, so it must not pace enqueues.
+        long backlogCount = partition.hasRateLimit()
+                ? 0
+                : partition.countTasks(TaskState.READY)
+                        + partition.countTasks(TaskState.WAITING)
+                        - partition.countTasks(TaskState.LEASED);
         owner.admissionControl.getScheduler(id).recordLease(lateState, partition.lastAttemptNanos, backlogCount);
     }
 

@@ -8,6 +8,8 @@
 
 **Fix.** The report counts finished splits and moved shards, and `--second-set-only` spares set 0. A second run in CI uses both, and requires over 32 s of load without a fault. The default schedule is unchanged.
 
+**Runs.** The second run passed on 6 CPUs, with a longest wait of 13 s. On 3 CPUs that it shared with builds, it failed with a wait of 40 s and one enqueue that timed out, whose cause was not traced.
+
 **Left.** The main load's limits, priorities and fairness keys are still checked only by the simulation and by the operator's scenarios.
 
 **Test.** `ChaosAndDemoTest.chaosMovesShardsAndSplitsGroupsWhileOnlyTheSecondSetFails`.

@@ -11,6 +11,29 @@ The fixes for those finds have had no tester of their own. [Known issues](../doc
 A reviewer (a model) who wrote none of them read the changes of existing tests through 6947435a, and found none that hides a loss. It restored or narrowed five.
 `FairTurns` still ignores up to 20 leases while a partition reads its index, so it is weaker than in 0.5.0; its strict form fails 1 of 700 seeds. In `chaos`, replica set 1 no longer fails alone.
 
+## Testers of the faster system
+
+Three new testers (models) tried 29f30732 for about 55 minutes each, and further ones then read and tried the fixes.
+
+| Part | Finds | What passed |
+|---|---|---|
+| A history near capacity | 3, of which one discarded a confirmed task after a broker's pause | 17 histories under faults with 11 million tasks, at up to 22,000/s on 4 CPUs, through gRPC, HTTP and all SDKs, on both stores. Three had reports that it traced to its own load. |
+| Takeovers and memory | 6 stalls and exhausted heaps, two of them regressions of the combined rows | An exact model of 366,000 tasks and 16 takeovers |
+| Upgrade, PostgreSQL and Kubernetes | 9, none with a lost task | Upgrades after a crash under load on both stores, and the backups, standbys, outbox and SDKs of 0.5.0 |
+| The fixes of requests, the outbox and PostgreSQL | 7, of which 4 are fixed | 12 failovers under load, and 40 late repeats |
+| The fixes of recovery | 2. A copy of a store [overwrote its original](bugs/store-recovery/copy-joins-original.md), which is fixed. | Moves, upgrades and crashes of single replicas |
+| The fixes of dispatch, admission and memory | 1 regression, which is fixed | Two histories with 337,000 tasks, and limits under faults. A third history had 7 violations of the fairness bound, which are not traced. |
+
+The fixes for the finds of the last three rows have had no tester of their own, except that for copies.
+A reviewer (a model) read all changes of existing tests from 29f30732 through 4593de2f. It tightened one checker, restored an expected failure, and listed four issues again that had not been fully fixed.
+
+**Leads that nobody has followed:**
+
+- `cluster up --stores 1` on a copied directory with two replica sets failed with "the store did not answer", and stopped the nodes that `store recover` needs (seen once).
+- A backup directory of 0.5.0 printed too late a time after a switchover (seen once).
+- Go's worker got 40 of a possible 450 tasks/s beside Java streams, in one history.
+- By reading: `replayTasks` misses a relay that is reconnecting; standbys with one name and skewed clocks may be miscounted; a starting broker may exit at a former primary's refusal; a stalled recovery may release a later one's lock.
+
 ## What the fixes cost together
 
 `reference` with 0.5% store timeouts and JDK 25, on an idle virtual machine with 32 AMD EPYC vCPUs, alternating. Every run completed 30,000 tasks/s, and its history of 2.7 million tasks had no violation.

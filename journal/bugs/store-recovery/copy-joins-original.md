@@ -12,5 +12,6 @@ recovery for their own, discarded their data, and lost all 40 tasks that they ha
 **Cost.** Such a node needs a current replica in `--nodes`, or one that calls it.
 
 0.5.0 did not store that address, so the first start on its data forgets the learned addresses of all names in `--nodes`. That covers a snapshot that lists all members, as the manual requires.
+A second tester showed that one with an outdated `--nodes` and its old sentinel still calls the original, which is a known issue.
 
 **Test.** `NodeIdentityTest`

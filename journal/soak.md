@@ -54,3 +54,41 @@ The last run of 0.4.0 (seed 401, 5 minutes of retention, 16 cores) failed 3,485,
 | 7cebaca, default, 12 cores of a busy machine | Stopped after 5 minutes: it completed about half of the load from the start. 0.4.0 did the same there. |
 | 7cebaca, 4,000 tasks/s, 8 cores | No violation and no failed enqueue. The memory verdict failed: the broker's resident memory fell from 1.3 to 0.8 GiB, rose to 1.7 GiB and ended at 1.3 GiB. The machine probably reclaimed idle pages. |
 | c733bdf, default, 20 cores | No violation, and the memory verdict passed. **9,014 enqueues failed; the cause is not known yet.** |
+
+## 0.5.1
+
+One run of the unchanged `bin/soak results` (seed 113610) on commit 907a21526 and JDK 17 **passed every verdict.** G1-G5 held for 108,901,034 tasks through 291 faults, no enqueue failed, and the replicas' checksums agreed.
+It had 12 cores of a shared virtual machine. They were 77% busy, with 0.7% of steal (9% in the worst 10 s). Another load used two of them in about minutes 5 to 10.
+
+| Median of the ten minutes up to minute | 10 | 20 | 30 | 40 | 50 | 60 | Highest sample |
+|---|---|---|---|---|---|---|---|
+| Broker: resident memory (MiB) | 3,454 | 3,487 | 3,499 | 3,502 | 3,521 | 3,601 | 3,666 |
+| Broker: live heap (MiB) | 78 | 110 | 86 | 102 | 125 | 110 | 147 |
+| Broker: allocated through `malloc` (MiB) | 72 | 74 | 69 | 69 | 79 | 79 | 84 |
+| Broker: freed, but kept by `malloc` (MiB) | 86 | 134 | 143 | 143 | 144 | 193 | 226 |
+| Broker: threads | 29 | 29 | 29 | 29 | 29 | 29 | 30 |
+| Broker: file descriptors | 175 | 176 | 174 | 175 | 172 | 173 | 233 |
+| Replica: resident memory (MiB) | 2,341 | 2,697 | 2,802 | 2,834 | 2,875 | 2,889 | 3,024 |
+| Replica: live heap (MiB) | 818 | 819 | 824 | 824 | 823 | 823 | 834 |
+| Replica: allocated through `malloc` (MiB) | 212 | 507 | 584 | 601 | 624 | 621 | 635 |
+| Replica: threads | 170 | 170 | 171 | 171 | 171 | 171 | 183 |
+| Replica: file descriptors | 1,006 | 2,446 | 3,072 | 3,177 | 3,214 | 3,242 | 3,299 |
+| Replica: `state/` (MiB) | 869 | 2,628 | 3,377 | 3,400 | 3,404 | 3,448 | 3,523 |
+| Replica: `raft/` (MiB) | 1,006 | 1,016 | 1,091 | 1,127 | 1,134 | 1,136 | 3,383 |
+
+**Waits.** The slowest enqueue took 19.3 s, against a timeout of 60 s. The dispatch latency was 11.6 ms at the median, and 6.3 s at the p99.
+
+| Longest dispatch latency | Fault |
+|---|---|
+| 30 to 39.5 s | Killed workers, whose leases last 30 s. No wait above 20 s had another cause. |
+| Up to 19.1 s | A lost quorum of the store, for up to 5 s, followed by the restart of the nodes and the backlog |
+| Up to 7.4 s | A broker killed on slow disks, a cut, or a node's delayed messages. That delay also limits the node's bandwidth. |
+
+**The failed enqueues of 0.4.1 did not recur, and their cause stays unknown,** because that run [kept no error](bugs/testing/failed-enqueues-without-cause.md). This run had another seed, so it does not show that they are fixed.
+
+**Memory.** The replica's live heap was level throughout. Its allocations rose while the block cache of 256 MiB filled and task keys accumulated, and were level in the last 20 minutes.
+Its resident memory rose by 1.4 MiB a minute between the last two medians. In minutes 42 and 53, glibc's 182 arenas had 790 and 791 MiB resident, and the other mappings had grown by 3 MiB.
+The broker's resident memory rose by 99 MiB in the last 20 minutes, along with what `malloc` keeps after a free. Only store nodes trim that. Whether a broker needs it too would take a longer run.
+
+**File descriptors.** Most of the replica's are the archive's segments, which expire after about 21 minutes. [Small blob files](bugs/store-disks/small-blob-files-accumulate.md) would have kept growing with a longer retention.
+That fix came after this commit, and merges only above 256 files per group; this run had about 150.

@@ -23,8 +23,9 @@ Three new testers (models) tried 29f30732 for about 55 minutes each, and further
 | The fixes of requests, the outbox and PostgreSQL | 7, of which 4 are fixed | 12 failovers under load, and 40 late repeats |
 | The fixes of recovery | 2. A copy of a store [overwrote its original](bugs/store-recovery/copy-joins-original.md), which is fixed. | Moves, upgrades and crashes of single replicas |
 | The fixes of dispatch, admission and memory | 1 regression, which is fixed | Two histories with 337,000 tasks, and limits under faults. A third history had 7 violations of the fairness bound, which are not traced. |
+| The fixes of feed records, the limit on queues, and copies | 2 minor ones, which the manual now states | 250,000 checked operations with more feeds than the budget, under faults |
 
-The fixes for the finds of the last three rows have had no tester of their own, except that for copies.
+The fixes for the finds of these later testers have had no tester of their own, except that for copies. Nor have those of the soak.
 A reviewer (a model) read all changes of existing tests from 29f30732 through 4593de2f. It tightened one checker, restored an expected failure, and listed four issues again that had not been fully fixed.
 
 **Leads that nobody has followed:**
@@ -45,10 +46,18 @@ A reviewer (a model) read all changes of existing tests from 29f30732 through 45
 
 That build precedes the fixes of priorities and of ages per task. No other workload was timed, and no fix by itself.
 
-## The scripts of known bugs at aaa11fc3
+## The scripts of known bugs
 
-Of the 60 scripts for losses, wrong answers and security, 58 passed in each of two runs. The other two wait for a cut of an empty store, which a follower no longer writes; with a fixed wait they passed once.
-Of the 42 for hangs and crashes, 41 passed in one run, and one gave no verdict. **None of the scripts has run on a later build as a set,** so the work on speed is checked only by CI and by new testers.
+Each cell is one run of each script. No script showed its bug at 95202f75; the others gave no verdict.
+
+| Scripts | 29f30732 | 95202f75 | Without a verdict |
+|---|---|---|---|
+| Losses, wrong answers and security | 58 of 60 | 58 of 60 | Two wait for a cut of an empty store, which a follower no longer writes. Copies with a fixed wait of 10 s pass. |
+| Hangs, crashes and others | 48 of 51 | 49 of 51 | One never finds the relay in the state that it pauses. One starts brokers with only the new addresses of set 0; a copy that gives an address of each set, and `--other-sets`, passes. |
+| The bugs of 0.4.1 | 26 of 26 | 26 of 26 | |
+| The bugs of 0.4.0 | 106 of 109 | Not finished when this was written | Three passed when they ran alone and with a network. |
+
+At 29f30732, `store replicas` still failed after new addresses, and a third of 60,000 limited queues got no first lease. Both are fixed.
 
 ## Runs that failed
 
@@ -58,4 +67,5 @@ Of the 42 for hangs and crashes, 41 passed in one run, and one gave no verdict. 
 | CI at a load average of 78 | `CatchUpTest` counted two copies instead of one, which was not traced. An expected failure of `LeaseLimitScenarioTest` passed in that build and failed again in the next (138 tasks against a bound of 140), so its bug is open and any change of timing can flip it. |
 | The scripts of the bugs of 0.4.0 and 0.4.1, at 42ebdb4b | 132 of 135 passed. Two could not build an earlier release without a network. In one, on CPUs that other work saturated, 22 old enqueues timed out after an outage of the store. |
 | `chaos --postgres --rate 300 --seed 4` on 3 shared CPUs, at ff780fba | No violation and no refusal, but a wait of 39 s |
+| CI of bd221518 on 20 shared CPUs | Only `WireFormatTest` failed, because the record of the unreleased wire version lacked four new fields. |
 | CI of 299aead7 at a load average of up to 120 | `chaos` had waits of 54 s, and `CatchUpTest` again counted two copies. Neither was traced, and both passed at 2eada582. Three seeded tests failed, whose causes were fixed. |

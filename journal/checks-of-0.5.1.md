@@ -46,6 +46,13 @@ A reviewer (a model) read all changes of existing tests from 29f30732 through 45
 
 That build precedes the fixes of priorities and of ages per task. No other workload was timed, and no fix by itself.
 
+The same comparison after the fixes for the testers of the faster system ran on a busy host, so it shows no difference in CPU and decides nothing about latency. No run had a failed enqueue or a violation.
+
+| Build | Dispatch p50 (ms) | p99 (ms) | Server CPU per task (µs) | Steal (cores) |
+|---|---|---|---|---|
+| 85d4e60a | 3.3; 8.3; 3.5 | 28; 62; 17 | 269; 260; 274 | 1.8; 4.7; 1.9 |
+| 9fbeb98a | 5.7; 7.9; 8.5 | 23; 28; 100 | 273; 269; 280 | 4.2; 6.6; 5.5 |
+
 ## The scripts of known bugs
 
 Each cell is one run of each script. No script showed its bug at 95202f75; the others gave no verdict.
@@ -55,7 +62,7 @@ Each cell is one run of each script. No script showed its bug at 95202f75; the o
 | Losses, wrong answers and security | 58 of 60 | 58 of 60 | Two wait for a cut of an empty store, which a follower no longer writes. Copies with a fixed wait of 10 s pass. |
 | Hangs, crashes and others | 48 of 51 | 49 of 51 | One never finds the relay in the state that it pauses. One starts brokers with only the new addresses of set 0; a copy that gives an address of each set, and `--other-sets`, passes. |
 | The bugs of 0.4.1 | 26 of 26 | 26 of 26 | |
-| The bugs of 0.4.0 | 106 of 109 | Not finished when this was written | Three passed when they ran alone and with a network. |
+| The bugs of 0.4.0 | 106 of 109 | 108 of 109 | The first three passed when they ran alone and with a network. In the later one, at a load average of over 100, emptied replicas did not log their loss within 40 s. That was not traced, and 6 further runs at 9fbeb98a passed. |
 
 At 29f30732, `store replicas` still failed after new addresses, and a third of 60,000 limited queues got no first lease. Both are fixed.
 
